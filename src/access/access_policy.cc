@@ -5,6 +5,7 @@
 #include "metadata/records.h"
 #include "schema/admin_messages.h"
 #include "schema/append_messages.h"
+#include "schema/claim_messages.h"
 #include "schema/clock_messages.h"
 #include "schema/coordinator_messages.h"
 #include "schema/follow_messages.h"
@@ -141,6 +142,8 @@ void AccessPolicy::add_keeper_rules() {
   allow_any_token<FollowRequest>();
   allow_any_token<ResolveNowRequest>();
   allow_any_token<DescribeShardRequest>();
+  allow_any_token<ChangeClaimRequest>();
+  allow_any_token<ListClaimsRequest>();
   allow_any_token<FenceClaimsRequest>();
 
   add_rule<GetShardsRequest>([](const TokenRights& rights, const GetShardsRequest& request) {

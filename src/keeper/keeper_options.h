@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <vector>
 
 #include "core/settings.h"
@@ -11,12 +12,18 @@
 
 namespace storylog {
 
+struct ClaimSummary;
+namespace keeper {
+class ClaimTable;
+}  // namespace keeper
+
 // Only tests change the fields that neither list_settings nor ServerOptions sets.
 struct KeeperOptions {
   ReplicationOptions replication;
   keeper::TickThresholds tick_thresholds;
   uint64_t index_bytes = 1088 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
+  uint64_t claim_table_bytes = 256 * kMiB;  // Idle tables are evicted above it, and one story may use half.
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;        // Of a partition's uncommitted log. Appends are queued above it.
@@ -27,6 +34,9 @@ struct KeeperOptions {
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
   Duration tombstone_retention = 1h;  // For this long, an ended and published shard names its successors.
+  // Receives each table that a leader has loaded from `open_from` on. It reflects the claim events below `end`.
+  std::function<void(const StoryDescriptor&, Timestamp end, const ClaimSummary&, const keeper::ClaimTable&)>
+      claim_load_observer;
 
   std::vector<Setting> list_settings() {
     std::vector<Setting> settings = {

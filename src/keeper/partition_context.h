@@ -3,6 +3,7 @@
 #include "keeper/admission/back_pressure.h"
 #include "keeper/admission/quota_enforcer.h"
 #include "keeper/append/append_scheduler.h"
+#include "keeper/claims/claim_context.h"
 #include "keeper/keeper_options.h"
 #include "keeper/read/read_scheduler.h"
 #include "keeper/state/partition_state.h"
@@ -20,6 +21,7 @@ struct KeeperContext {
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
   QuotaEnforcer quotas;
+  ClaimContext claims{session};
   size_t subscription_count = 0;
 };
 

@@ -15,6 +15,7 @@ PartitionReplica::Leadership::Leadership(PartitionContext& partition)
     : proposer(partition.log, partition.state, partition.keeper.options),
       appender(partition, proposer, load_meter),
       id_owner(partition, proposer),
+      claims(partition, proposer, load_meter),
       commands(partition, proposer),
       handoffs(partition, proposer) {}
 
@@ -43,6 +44,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
   if (leadership_ && partition_.state.has_ended_shard()) {
     leadership_->appender.handle_shard_end();
     leadership_->id_owner.handle_shard_end();
+    leadership_->claims.handle_shard_end();
   }
 }
 
@@ -52,6 +54,7 @@ void PartitionReplica::stop_leading() {
   leadership_->proposer.fail_commit_callbacks();
   leadership_->appender.reject_waiting_appends(make_not_leader_rejection());
   leadership_->id_owner.reject_waiting_requests(make_not_leader_rejection());
+  leadership_->claims.reject_waiting_requests(make_not_leader_rejection());
   leadership_->handoffs.abandon_handoffs();
   leadership_.reset();
   partition_.state.drop_reservations();
@@ -218,6 +221,29 @@ void PartitionReplica::handle_request(FenceClaimsRequest request, Responder<Cont
   if (!try_forward_request(request, responder)) handle_request<FenceClaimsRequest>(request, std::move(responder));
 }
 
+// An unknown shard is rejected here, because the rights cannot be checked for it.
+template <typename Request>
+void PartitionReplica::handle_claim_request(Request request, Responder<typename Request::Reply> responder) {
+  const StoredShard* shard = partition_.state.find_shard(request.shard);
+  if (shard != nullptr) {
+    const std::string& path = shard->record.story.path;
+    if (std::is_same_v<Request, ChangeClaimRequest> && !responder.require_right(Right::kWrite, path)) return;
+    if (!responder.require_right(Right::kRead, path) || try_forward_request(request, responder)) return;
+  }
+  if (send_data_loss(responder)) return;
+  if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
+  if (shard == nullptr) return send_rejection(responder, make_not_open_rejection(request.shard));
+  leadership_->claims.handle_request(std::move(request), std::move(responder));
+}
+
+void PartitionReplica::handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder) {
+  handle_claim_request(std::move(request), std::move(responder));
+}
+
+void PartitionReplica::handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder) {
+  handle_claim_request(std::move(request), std::move(responder));
+}
+
 void PartitionReplica::handle_request(ListUnpublishedShardsRequest request,
                                       Responder<ListUnpublishedShardsReply> responder) {
   if (!try_forward_request(request, responder))
@@ -278,6 +304,8 @@ void PartitionReplica::run_maintenance(Duration interval) {
   if (const auto snapshot_index = partition_.state.take_trimmable_snapshot()) {
     partition_.log.trim_prefix(*snapshot_index);
   }
+  if (partition_.state.has_open_claims())
+    partition_.keeper.claims.coordinator_probe.continue_probing(/*has_client=*/false);
   if (!leadership_) return;
   if (std::optional<std::string> cause = find_stall_cause()) {
     leadership_->proposer.abandon_replies();
@@ -285,6 +313,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
   }
   partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());
   leadership_->load_meter.finish_interval(interval);
+  leadership_->claims.run_maintenance();
   leadership_->proposer.maintain_snapshots();
 }
 

@@ -4,6 +4,7 @@
 
 #include "keeper/append/appender.h"
 #include "keeper/append/id_owner.h"
+#include "keeper/claims/claim_service.h"
 #include "keeper/read/feed_index.h"
 #include "keeper/read/route_watchers.h"
 #include "keeper/read/shard_reader.h"
@@ -36,6 +37,8 @@ class PartitionReplica final : public StateMachine {
   void handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder);
   void handle_request(TransferShardRequest request, Responder<ControlReply> responder);
   void handle_request(FenceClaimsRequest request, Responder<ControlReply> responder);
+  void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
+  void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
   void handle_request(ListUnpublishedShardsRequest request, Responder<ListUnpublishedShardsReply> responder);
   void handle_request(CreateShardRequest request, Responder<ControlReply> responder);
   void handle_request(TrimStoriesRequest request, Responder<ControlReply> responder);
@@ -58,6 +61,9 @@ class PartitionReplica final : public StateMachine {
                                              kIsFromMerger ? EntryTiming::kTick : EntryTiming::kImmediate);
     leadership_->handoffs.stop_cancelled_handoffs();
     if constexpr (std::is_same_v<Request, RestoreShardRequest>) leadership_->handoffs.resume_handoff(request.shard.id);
+    if constexpr (std::is_same_v<Request, AcceptShardLossRequest> ||
+                  std::is_same_v<Request, AnnounceSegmentLossRequest>)
+      leadership_->claims.handle_loss_change(request.shard);
   }
 
   // Makes this replica, if it leads and needs the notice's sender, reject new events for a short time.
@@ -87,6 +93,7 @@ class PartitionReplica final : public StateMachine {
     LoadMeter load_meter;
     Appender appender;
     IdOwner id_owner;
+    ClaimService claims;
     ShardCommands commands;
     HandoffDriver handoffs;
   };
@@ -103,6 +110,8 @@ class PartitionReplica final : public StateMachine {
   // Returns whether the caller's token may append to the shard, and answers the call if not.
   bool authorize_append(AppendCall& call) const;
   void forward_append(AppendCall call, const Address& leader_address);
+  template <typename Request>
+  void handle_claim_request(Request request, Responder<typename Request::Reply> responder);
   template <typename Request>
   bool try_forward_request(Request& request, const Responder<typename Request::Reply>& responder);
 

@@ -60,6 +60,7 @@ class RangeReader::Implementation {
   Implementation(Session& session, ReadSpecification specification)
       : session_(session), specification_(std::move(specification)) {}
 
+  void set_layout(StoryLayout layout) { specification_.pinned_layout = std::move(layout); }
   void limit_batch_size(uint32_t max_bytes) { specification_.parameters.max_batch_bytes = max_bytes; }
   void set_loss_time_observer(std::function<void(Timestamp)> observer) {
     specification_.parameters.loss_time_observer = std::move(observer);
@@ -237,6 +238,8 @@ RangeReader::RangeReader(Session& session, std::vector<std::string> sources, Fol
           std::make_unique<Implementation>(session, specify_follow(std::move(sources), std::move(options)))) {}
 
 RangeReader::~RangeReader() = default;
+
+void RangeReader::set_layout(StoryLayout layout) { implementation_->set_layout(std::move(layout)); }
 
 void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_batch_size(max_bytes); }
 

@@ -23,6 +23,9 @@ class RangeReader {
   RangeReader(Session& session, const StoryDescriptor& story, ReplayOptions options);
   ~RangeReader();
 
+  // Makes the replay of exactly one story start from `layout`, which may omit shards, instead of resolving the story.
+  // Must precede read_batch.
+  void set_layout(StoryLayout layout);
   // Ends each batch after `max_bytes`, if `page_bytes` is higher. Must precede read_batch.
   void limit_batch_size(uint32_t max_bytes);
   // With `skip_lost`, passes each ReadShardReply::last_loss_at to `observer`. Must precede read_batch.

@@ -12,16 +12,6 @@
 namespace storylog {
 namespace {
 
-std::vector<NodeEndpoint> select_mergers(StoryId story, const std::vector<NodeStatus>& mergers) {
-  constexpr size_t kMergerCount = 4;
-  std::vector<NodeEndpoint> live_mergers = rank_mergers(story, mergers, kMergerCount);
-  if (!live_mergers.empty()) return live_mergers;
-  // The client may reach mergers that no coordinator does.
-  std::vector<NodeStatus> all_mergers = mergers;
-  for (NodeStatus& merger : all_mergers) merger.is_live = true;
-  return rank_mergers(story, all_mergers, kMergerCount);
-}
-
 void add_member_unknown_ranges(const StoryCache& stories, StoryLayout& registry) {
   const std::string prefix = make_story_key(registry.story.path);
   const auto& entries = stories.get_records().get_entries();

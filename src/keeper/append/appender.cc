@@ -21,15 +21,6 @@ Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& sha
          std::min(kDefaultIdLookback, (closed_through - append.get_id_check().get_min_id_horizon(shard)) / 2);
 }
 
-// Only an unknown value is replaced, since a coordinator lowers it before its replies name the shorter retention.
-void initialize_min_retention(Proposer& proposer, ShardId shard, Duration min_retention) {
-  ShardRecord record = *proposer.find_shard(shard);
-  if (record.min_retention || !record.is_open()) return;
-  record.min_retention = min_retention;
-  proposer.update_shard(std::move(record));
-  proposer.request_entry();
-}
-
 EntryTiming choose_entry_timing(const AppendRequest& request, const ShardDescriptor& shard) {
   if (!request.waits_for_tick) return EntryTiming::kImmediate;
   return shard.hash_range == HashRange() ? EntryTiming::kTick : EntryTiming::kSharedTick;
@@ -258,7 +249,7 @@ void Appender::finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>&
   }
   const StreamKey key = held.get_stream_key();
   if (const StoredShard* shard = partition_.state.find_open_shard(key.first)) {
-    if (status->min_retention) initialize_min_retention(proposer_, key.first, *status->min_retention);
+    if (status->min_retention) proposer_.initialize_min_retention(key.first, *status->min_retention);
     shard->ids->raise_expiry_time(status->expiry_time);
     held.append.set_expired_through(status->expired_through);
     start_step(held, *shard,

@@ -18,6 +18,10 @@ class ExpiryChecker {
   // If the event at `timestamp` has expired, yields a later time below which the story's events are expired for good,
   // or an error if the metadata store cannot record that. Otherwise, and if no coordinator answers, yields the epoch.
   void check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback);
+  // Yields nothing if no coordinator answers.
+  void fetch_status(StoryId story, const std::function<void(const std::optional<StoryStatus>&)>& callback) {
+    fetch_status(cached_queue_, story, [callback](const auto& status, auto... /*time*/) { callback(status); });
+  }
 
  private:
   using StatusCallback = std::function<void(const std::optional<StoryStatus>&, Timestamp confirmed_time)>;

@@ -157,7 +157,8 @@ Result<ControlReply> ShardCommands::execute_request(const CreateShardRequest& re
                           .state = ShardState::kOpen,
                           .floor = request.story.created_at,
                           .min_stamp = request.story.created_at,
-                          .min_retention = request.min_retention});
+                          .min_retention = request.min_retention,
+                          .claims = is_id_owner(request.shard) ? std::optional(ClaimSummary()) : std::nullopt});
   return ControlReply();
 }
 
@@ -384,8 +385,10 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   }
   const Timestamp now = partition_.log.advance_clock();
   // A client may have read a step between the announcement of its segment's loss and the abandonment.
-  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at)
+  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at) {
     record.claims_lost_through = std::max(record.claims_lost_through, now);
+    record.claims.reset();
+  }
   record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, std::min(now, max_loss_time)});
   // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
   record.accepted_loss_through =
@@ -399,6 +402,7 @@ Result<ControlReply> ShardCommands::execute_request(const AnnounceSegmentLossReq
   ShardRecord record = *proposer_.find_shard(request.shard);
   record.last_loss_at = std::max(record.last_loss_at, request.loss_time);
   record.claims_lost_through = std::max(record.claims_lost_through, partition_.log.advance_clock());
+  record.claims.reset();
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

@@ -63,6 +63,7 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   record.floor = request.state == ShardState::kOpen ? std::max(start, closed_end) : start;
   record.min_stamp = std::max({record.min_stamp, clock_limit, closed_end, record.floor});
   record.min_retention.reset();  // A lost entry may have lowered it.
+  record.claims.reset();
   record.state = request.state;
   record.successors = request.successors;
   return record;

@@ -24,6 +24,7 @@ enum class SectionType : uint8_t {
   kRegistration = 7,      // Ids that another shard may store. See encode_registration.
   kDictionary = 8,        // A zstd dictionary, which the shard's frames may use until the next snapshot.
   kGroupedEvents = 9,     // Event groups, and then the body of kCompressedEvents.
+  kLeaseClock = 12,       // The partition's lease clock in nanoseconds, as an int64. It names no shard.
 };
 
 struct EntrySection {

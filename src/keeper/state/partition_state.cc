@@ -81,6 +81,8 @@ Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserv
   snapshots_.clear();
   dictionaries_ = {};
   index_bytes_ = 0;
+  lease_clock_ = {};
+  open_claim_shard_count_ = 0;
   if (auto applied = apply_sections(entry, observer); !applied) return applied;
   for (auto& [story_id, story] : stories_) story.ids.skip_trimmed_ids();
   return {};
@@ -137,6 +139,12 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
     apply_shard_record(std::move(*record), observer);
     return {};
   }
+  if (section.type == SectionType::kLeaseClock) {
+    if (section.body.size() != sizeof(Duration))
+      return make_error(ErrorCode::kDataLoss, "the lease clock has {} bytes", section.body.size());
+    lease_clock_ = load_value<Duration>(section.body.data());
+    return {};
+  }
   if (section.type == SectionType::kLogLoss) {
     for (auto& [shard_id, shard] : shards_) {
       if (shard.record.state == ShardState::kEnded) continue;
@@ -186,6 +194,8 @@ void PartitionState::apply_shard_record(ShardRecord record, ShardObserver& obser
   const bool is_widened = shard.record.story.is_window_narrow && !record.story.is_window_narrow;
   if (record.has_ended() || is_widened) observer.handle_shard_change(shard_id);
   has_ended_shard_ |= record.has_ended() && shard.record.is_open();
+  if (shard.record.has_open_claims()) --open_claim_shard_count_;
+  if (record.has_open_claims()) ++open_claim_shard_count_;
   shard.ids = &story.ids;
   shard.record = std::move(record);
 }
@@ -239,6 +249,7 @@ Result<void> PartitionState::apply_registration(StoredShard& shard, std::string_
 void PartitionState::remove_shard(StoredShard& shard) {
   const ShardId shard_id = shard.record.shard.id;
   STORYLOG_CHECK(!shard.record.is_open(), "shard={}", shard_id);
+  if (shard.record.has_open_claims()) --open_claim_shard_count_;
   release_shard_memory(shard, SIZE_MAX);
   shard.ids->remove_shard(shard_id);
   const auto story = stories_.find(shard.record.story.id);

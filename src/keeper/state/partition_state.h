@@ -61,6 +61,10 @@ class PartitionState {
   LogIndex get_applied_index() const { return applied_index_; }
   // Returns the partition clock of the last applied entry.
   Timestamp get_clock() const { return clock_; }
+  // Returns the last logged value. See LeaseClock.
+  Duration get_lease_clock() const { return lease_clock_; }
+  // Returns whether ShardRecord::has_open_claims holds for any shard.
+  bool has_open_claims() const { return open_claim_shard_count_ > 0; }
   // Returns whether the last applied entry ended an open shard.
   bool has_ended_shard() const { return has_ended_shard_; }
   const StoredShard* find_shard(ShardId shard) const;
@@ -100,6 +104,8 @@ class PartitionState {
   PublishedIdsFactory create_published_ids_;
   LogIndex applied_index_ = 0;
   Timestamp clock_;
+  Duration lease_clock_{};
+  size_t open_claim_shard_count_ = 0;
   std::unordered_map<StoryId, StoredStory> stories_;
   std::unordered_map<ShardId, StoredShard> shards_;
   std::set<ShardId> unpublished_shards_;

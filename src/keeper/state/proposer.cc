@@ -14,7 +14,9 @@ constexpr size_t kFlushThresholdBytes = kMiB;
 size_t estimate_section_bytes(const ShardRecord& record) {
   constexpr size_t kFixedBytes = 180;
   constexpr size_t kBytesPerRelative = 54;
-  return kFixedBytes + record.story.path.size() +
+  constexpr size_t kClaimSummaryBytes = 48;
+  const bool has_claims = record.claims && record.claims != ClaimSummary();
+  return kFixedBytes + record.story.path.size() + (has_claims ? kClaimSummaryBytes : 0) +
          kBytesPerRelative * (record.predecessors.size() + record.successors.size());
 }
 
@@ -36,12 +38,22 @@ const ShardRecord* Proposer::find_shard(ShardId shard) const {
 
 void Proposer::update_shard(ShardRecord record) {
   record.changed_at = log_.advance_clock();
-  add_shard_section(record);
   const auto [stored, is_new] = shards_.try_emplace(record.shard.id);
+  if (record.claims && record.claims->open_from && record.is_open() != stored->second.is_open())
+    record.claims->set_lease_clock_stopped(!record.is_open(), lease_clock_);
+  add_shard_section(record);
   stored->second.check_transition(record);
   STORYLOG_CHECK(record.trimmed_through >= stored->second.trimmed_through, "shard={}", record.shard.id);
   table_bytes_ += estimate_section_bytes(record) - (is_new ? 0 : estimate_section_bytes(stored->second));
   stored->second = std::move(record);
+}
+
+void Proposer::initialize_min_retention(ShardId shard, Duration min_retention) {
+  ShardRecord record = shards_.at(shard);
+  if (record.min_retention || !record.is_open()) return;
+  record.min_retention = min_retention;
+  update_shard(std::move(record));
+  request_entry();
 }
 
 bool Proposer::can_add_shard() const { return table_bytes_ < kMaxTableBytes; }
@@ -101,6 +113,18 @@ void Proposer::raise_id_times(const StoredShard& shard, Timestamp future_id_time
 
 void Proposer::add_shard_section(const ShardRecord& record) {
   builder_.add_section({SectionType::kShardRecord, record.shard.id, SharedBytes(serialize(record))});
+}
+
+void Proposer::advance_lease_clock(Duration step) {
+  constexpr Duration kMinLoggedAdvance = 50ms;
+  lease_clock_ += step;
+  if (lease_clock_ - logged_lease_clock_ < kMinLoggedAdvance) return;
+  logged_lease_clock_ = lease_clock_;
+  add_lease_clock_section();
+}
+
+void Proposer::add_lease_clock_section() {
+  builder_.add_section({SectionType::kLeaseClock, {}, SharedBytes(std::string(view_bytes(logged_lease_clock_)))});
 }
 
 void Proposer::wait_for_commit(CommitCallback callback, EntryTiming timing) {
@@ -205,6 +229,7 @@ void Proposer::maintain_snapshots() {
 void Proposer::log_snapshot() {
   if (builder_.get_size_bytes() > 0) log_.flush_entry();
   for (const auto& [shard_id, record] : shards_) add_shard_section(record);
+  if (logged_lease_clock_ != 0ns) add_lease_clock_section();
   logged_dictionaries_.clear();
   is_building_snapshot_ = true;
   log_.flush_entry();

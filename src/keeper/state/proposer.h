@@ -29,7 +29,11 @@ class Proposer {
 
   // The result is valid until the next call of maintain_snapshots.
   const ShardRecord* find_shard(ShardId shard) const;
+  // Stops the story's lease clock when the shard ends, and starts it when the shard opens, because the lease clocks of
+  // two partitions are unrelated.
   void update_shard(ShardRecord record);
+  // Replaces only an unknown value, since a coordinator lowers it before its replies name the shorter retention.
+  void initialize_min_retention(ShardId shard, Duration min_retention);
   // Returns false if another shard could make the snapshot exceed the size limit of an entry.
   bool can_add_shard() const;
   // The remaining space is for the shards that coordinators place before they learn of this, and for handoffs.
@@ -48,6 +52,10 @@ class Proposer {
   void add_registration(const StoredShard& owner, const RegisteredIds& ids);
   // Logs what later duplicate checks must know about the ids in the same entry, unless the shard has it already.
   void raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through);
+
+  Duration get_lease_clock() const { return lease_clock_; }
+  // Adds the new value to the next entry, unless it is close to the last logged one.
+  void advance_lease_clock(Duration step);
 
   // Logs the changes so far: now if they are large, otherwise as `timing` specifies.
   void request_entry(EntryTiming timing = EntryTiming::kImmediate);
@@ -106,6 +114,7 @@ class Proposer {
   void release_refused_events();
   void remove_expired_shards(Timestamp now);
   void add_shard_section(const ShardRecord& record);
+  void add_lease_clock_section();
 
   ReplicatedLog& log_;
   const PartitionState& state_;
@@ -116,6 +125,8 @@ class Proposer {
   EntryBuilder builder_;
   Timestamp first_stamp_;  // Of the records that add_events has not received yet.
   Duration allocated_stamps_{};
+  Duration lease_clock_ = state_.get_lease_clock();
+  Duration logged_lease_clock_ = lease_clock_;
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;

@@ -66,7 +66,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           claims_expired_through,
           last_loss_at,
           loss_accepted_at,
-          claims_lost_through};
+          claims_lost_through,
+          claims};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -88,6 +89,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   claims_expired_through = std::max(claims_expired_through, inheritance.claims_expired_through);
   highest_bound = std::max(highest_bound, inheritance.highest_bound);
+  if (is_id_owner(shard) && is_id_owner(inheritance.predecessor.shard)) claims = inheritance.claims;
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);
 }

@@ -63,10 +63,14 @@ struct ShardRecord {
   // The partition clock when a loss was last announced or accepted. What a client knew of a claim before then may be
   // lost, even above `lost_through`.
   Timestamp claims_lost_through;
+  // Only in the id owner. Absent if the claims need a full load: in a record of a release before 0.5.0, and after a
+  // loss.
+  std::optional<ClaimSummary> claims;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
   bool is_deleted() const { return has_ended() && successors.empty(); }
+  bool has_open_claims() const { return !has_ended() && claims && claims->open_from; }
   bool has_unpublished_events() const { return get_event_end() > trimmed_through; }
 
   // Returns the latest time that must be published before the log is deleted, or the epoch. A registration stands for
@@ -104,7 +108,7 @@ struct ShardRecord {
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
                   (27, loss_accepted_at), (28, claims_lost_through), (30, claims_expired_through),
-                  (35, retention_change_count))
+                  (35, retention_change_count), (100, claims))
 };
 
 }  // namespace storylog::keeper

@@ -6,6 +6,7 @@
 #include "client/read/plan/layout_refresh.h"
 #include "core/names.h"
 #include "core/time_validation.h"
+#include "runtime/post_result.h"
 
 namespace storylog {
 namespace {
@@ -122,6 +123,8 @@ void ReadPlanner::resolve_next_path() {
 void ReadPlanner::resolve_path(const std::string& path) {
   const ResolveStoryRequest request{.path = path, .expected_story = specification_.pinned_story};
   const auto on_layout = scope_.bind(std::bind_front(&ReadPlanner::check_deleted_source, this, path));
+  if (specification_.pinned_layout)
+    return post_result(session_.get_runtime(), on_layout, *specification_.pinned_layout);
   // A registry is never deleted, so its cached layout suffices while no coordinator answers.
   if (specification_.requires_fresh_layouts && !(is_registry_path(path) && is_coordinator_suspect(session_)))
     return session_.fetch_story_layout(request, plan_.parameters.timeout, on_layout);

@@ -14,6 +14,7 @@ namespace storylog {
 struct ReadSpecification {
   std::vector<std::string> sources;
   StoryId pinned_story;  // If set, the only source is this story's path, and its retention is ignored.
+  std::optional<StoryLayout> pinned_layout;  // See RangeReader::set_layout.
   std::optional<TimeBound> start;
   std::optional<std::string> cursor;
   TimeBound end = Timestamp::max();

@@ -1,0 +1,391 @@
+#include "keeper/claims/claim_call.h"
+
+#include "core/logging.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kFinishIdIndex = 0;
+constexpr size_t kClaimIdIndex = 1;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMinClockDelay = 50us;
+// A matching event makes a take stale at any time before its range closes.
+constexpr Duration kConditionPollInterval = 250ms;
+
+Error make_conflict_error(const std::string& operation_id, std::string_view description) {
+  return make_error(ErrorCode::kOperationIdConflict, "operation_id {:?} belongs to an event {} that is not a claim",
+                    operation_id, description);
+}
+
+}  // namespace
+
+ClaimCall::ClaimCall(const ClaimLeader& leader, ClaimStore& store, ChangeClaimRequest request, Task on_progress)
+    : leader_(leader), store_(store), request_(std::move(request)), on_progress_(std::move(on_progress)) {}
+
+ClaimCall::~ClaimCall() { cancel_pending_take(); }
+
+std::optional<ChangeClaimReply> ClaimCall::advance_call() {
+  if (reply_ || is_waiting_) return std::move(reply_);
+  if (leader_.partition.log.advance_clock() > request_.deadline) return make_timeout_reply(wait_cause_);
+  if (!require_table()) return std::move(reply_);
+  switch (stage_) {
+    case Stage::kDeciding:
+    case Stage::kChecked:
+      if (require_record()) decide_change();
+      break;
+    case Stage::kPending:
+      check_condition();
+      break;
+    case Stage::kConfirming:
+      if (require_storage()) store_confirmation();
+      break;
+    case Stage::kStale:
+      finish_call(ClaimVerdict::kStale);
+      break;
+  }
+  return std::move(reply_);
+}
+
+bool ClaimCall::require_table() {
+  const Result<void> loaded = store_.require_table(/*is_change=*/true);
+  if (std::exchange(table_version_, store_.get_table_version()) != store_.get_table_version()) {
+    stage_ = Stage::kDeciding;
+    ids_.reset();
+    lookup_ = {};
+  }
+  if (loaded) return true;
+  // The store reports its changes, and the service retries at each maintenance.
+  wait_cause_ = loaded.error();
+  if (wait_cause_.code == ErrorCode::kDataLoss) fail_call(wait_cause_);
+  return false;
+}
+
+bool ClaimCall::require_status(bool is_needed) {
+  if (!is_needed || std::exchange(has_requested_status_, true)) return true;
+  start_wait("no coordinator has reported the story's retention");
+  store_.refresh_cutoff(scope_.bind([this](std::optional<Duration> retention) {
+    retention_ = retention;
+    end_wait({});
+  }));
+  return false;
+}
+
+bool ClaimCall::require_ids() {
+  const StoredShard& shard = store_.get_shard();
+  std::vector operation_ids = {format_finish_id(request_.claim_id)};
+  if (!is_generated_id(request_.claim_id)) operation_ids.push_back(request_.claim_id);
+  if (!ids_) ids_.emplace(leader_.partition, shard, operation_ids, on_progress_);
+  const Result<bool> is_checked = ids_->advance_check(shard, store_.get_summary().expired_through);
+  if (!is_checked) {
+    is_checked.error().code == ErrorCode::kDataLoss ? fail_call(is_checked.error())
+                                                    : wait_to_retry(is_checked.error(), kRetryDelay);
+    return false;
+  }
+  if (!*is_checked) {
+    wait_cause_ = {ErrorCode::kUnavailable, "the lookup of its operation id has not ended"};
+    return false;
+  }
+  for (size_t index = 0; index < operation_ids.size(); ++index) {
+    const IdRecord* original = ids_->find_original(shard, index);
+    if (!require_status(original != nullptr && store_.may_have_expired(original->timestamp))) return false;
+  }
+  return true;
+}
+
+// Afterwards, the store has the claim's state in memory unless it has none.
+bool ClaimCall::require_record() {
+  if (const ClaimRecord* record = store_.find_record(request_.claim_id)) {
+    const Duration lead = request_.requests_bound && record->phase == ClaimPhase::kFinished ? kMaxStampBoundLead : 0s;
+    return require_status(store_.may_have_expired(record->updated_at, lead));
+  }
+  if (!require_ids()) return false;
+  const StoredShard& shard = store_.get_shard();
+  const IdRecord* finish = ids_.value().find_original(shard, kFinishIdIndex);
+  if (finish != nullptr && finish->timestamp != lookup_.foreign_finish_at) {
+    read_event(format_finish_id(request_.claim_id), finish->timestamp);
+    return false;
+  }
+  const IdRecord* take =
+      is_generated_id(request_.claim_id) ? nullptr : ids_.value().find_original(shard, kClaimIdIndex);
+  if (take != nullptr && take->timestamp != lookup_.superseded_take_at) {
+    read_event(request_.claim_id, take->timestamp);
+    return false;
+  }
+  // The generation depends on whether any event has expired.
+  return require_status(request_.action == ClaimAction::kTake && store_.get_summary().expired_through == Timestamp() &&
+                        store_.may_have_expired(shard.record.story.created_at));
+}
+
+void ClaimCall::read_event(const std::string& operation_id, Timestamp timestamp) {
+  // No read finds an event with a supplied timestamp in the future.
+  if (timestamp > std::max(leader_.partition.log.advance_clock(), store_.get_shard().record.min_stamp))
+    return fail_call(make_conflict_error(operation_id, fmt::format("at the future time {}", timestamp)), timestamp);
+  start_wait(fmt::format("the read of its event at {} has not ended", timestamp));
+  const auto on_read = [=, this](const Result<ClaimEventRead::Outcome>& outcome) {
+    if (!store_.is_open()) return;
+    if (outcome) {
+      if (table_version_ == store_.get_table_version()) handle_event(operation_id, timestamp, *outcome);
+      return end_wait({});
+    }
+    if (outcome.error().code == ErrorCode::kDataLoss) return end_wait(outcome.error());
+    has_requested_status_ = false;  // The event may have expired since.
+    end_wait(Error{ErrorCode::kUnavailable, outcome.error().message});
+  };
+  event_read_ = std::make_unique<ClaimEventRead>(leader_.partition.keeper.session, store_.make_layout(), operation_id,
+                                                 timestamp, on_read);
+}
+
+void ClaimCall::handle_event(const std::string& operation_id, Timestamp timestamp,
+                             const ClaimEventRead::Outcome& outcome) {
+  const std::optional<ClaimEvent>& event = outcome.event;
+  const bool is_of_claim = event && event->record.id == request_.claim_id;
+  if (operation_id != request_.claim_id) {
+    if (is_of_claim && event->record.phase == ClaimPhase::kFinished && event->record.updated_at == timestamp)
+      return store_.cache_record(event->record);
+    lookup_.foreign_finish_at = timestamp;
+  } else if (!is_of_claim) {
+    fail_call(make_conflict_error(operation_id, fmt::format("of kind {:?}", outcome.kind)), timestamp);
+  } else if (is_unleased_first_take(*event, operation_id) && event->record.updated_at == timestamp) {
+    store_.cache_record(event->record);
+  } else {
+    lookup_.superseded_take_at = timestamp;
+    lookup_.has_won_take = event->type == ClaimEventType::kTake && !(event->legacy && event->legacy->unchanged_since);
+  }
+}
+
+void ClaimCall::decide_change() {
+  const ClaimRecord* current = store_.find_record(request_.claim_id);
+  const ClaimDecision decision = decide_claim_change(request_, current, store_.get_table(), store_.read_clocks());
+  if (decision.error) return fail_call(*decision.error);
+  if (!decision.stores_event) {
+    // A member may have ended.
+    const bool may_have_room = decision.verdict == ClaimVerdict::kPoolFull &&
+                               !store_.get_table().get_entries().empty() &&
+                               store_.may_have_expired(store_.get_table().get_min_updated_at());
+    if (require_status(may_have_room)) finish_call(decision.verdict);
+    return;
+  }
+  const size_t max_table_bytes = leader_.partition.keeper.options.claim_table_bytes / 2;
+  if (current == nullptr && (request_.lease || request_.unchanged_since) &&
+      store_.get_table().get_memory_bytes() >= max_table_bytes) {
+    return fail_call(
+        make_error(ErrorCode::kOverloaded,
+                   "story {} has {} unfinished claims, which is its limit; finish some, or use another story",
+                   store_.get_shard().record.story.path, store_.get_table().get_entries().size()));
+  }
+  if (!require_retention(current)) return;
+  if (request_.action != ClaimAction::kTake) {
+    if ((request_.action != ClaimAction::kFinish || require_ids()) && require_storage()) store_update();
+  } else if (request_.unchanged_since && stage_ == Stage::kDeciding) {
+    check_condition();
+  } else if (require_storage()) {
+    store_take(decision);
+  }
+}
+
+// A shorter retention could end the claim during its lease.
+bool ClaimCall::require_retention(const ClaimRecord* current) {
+  const std::optional<Duration> held_lease = request_.action == ClaimAction::kRenew ? current->lease : std::nullopt;
+  const std::optional<Duration> lease = request_.lease ? request_.lease : held_lease;
+  if (!lease || *lease + kClaimRetentionMargin <= store_.get_min_retention()) return true;
+  if (!require_status(true)) return false;
+  // Refusing the same lease again would only end it sooner.
+  if (retention_ ? *lease + kClaimRetentionMargin <= *retention_ : lease <= held_lease) return true;
+  const std::string& path = store_.get_shard().record.story.path;
+  if (retention_) {
+    fail_call(make_error(ErrorCode::kInvalidArgument,
+                         "lease={} needs a retention of at least {}, but story {} has retention={}", *lease,
+                         *lease + kClaimRetentionMargin, path, *retention_));
+  } else {
+    has_requested_status_ = false;
+    wait_to_retry(
+        make_error(ErrorCode::kUnavailable,
+                   "cannot check lease={} against the retention of story {}: no coordinator answers", *lease, path),
+        kRetryDelay);
+  }
+  return false;
+}
+
+bool ClaimCall::require_storage() {
+  if (const Result<void> storable = store_.check_storage(); !storable) {
+    storable.error().code == ErrorCode::kOverloaded ? wait_to_retry(storable.error(), kRetryDelay)
+                                                    : fail_call(storable.error());
+    return false;
+  }
+  ClusterClock& clock = leader_.partition.keeper.node.clock;
+  const Timestamp now = leader_.partition.log.advance_clock();
+  const Timestamp required_clock =
+      std::max({request_.min_timestamp, store_.get_shard().record.min_stamp - 1ns, unchanged_through_ - 1ns});
+  if (now >= required_clock) return true;
+  wait_to_retry(make_error(ErrorCode::kUnavailable, "the stamp must be above {}, but the keeper's time is {}",
+                           required_clock, now),
+                std::clamp(required_clock - clock.get_time(), kMinClockDelay, kRetryDelay));
+  return false;
+}
+
+// A call that is stale already stores nothing.
+void ClaimCall::check_condition() {
+  const Timestamp now = leader_.partition.log.advance_clock();
+  const Timestamp unchanged_since = request_.unchanged_since.value();
+  if (unchanged_since > now + kMaxStampLead) {
+    return fail_call(make_error(ErrorCode::kInvalidArgument, "unchanged_since={} is after the cluster's time, {}",
+                                unchanged_since, now));
+  }
+  const StoryDescriptor& story = store_.get_shard().record.story;
+  ClaimCondition condition{std::max(unchanged_since, unchanged_through_),
+                           {.kinds = request_.unchanged_kinds, .run_ids = request_.unchanged_run_ids},
+                           request_.nonce};
+  if (stage_ == Stage::kPending) {
+    condition.take_timestamp = pending_record_.taken_at;
+    condition.take_id = pending_event_id_;
+  }
+  start_wait(fmt::format("it has a take with unchanged_since whose range closes at {}",
+                         condition.take_timestamp.value_or(now) + story.get_open_duration()));
+  const auto on_outcome = [this](const Result<ConditionCheck::Outcome>& outcome) {
+    if (!store_.is_open()) return;
+    outcome ? handle_condition(*outcome) : end_wait(outcome.error());
+  };
+  condition_check_ =
+      std::make_unique<ConditionCheck>(leader_.partition.keeper.session, story.path, std::move(condition), on_outcome);
+}
+
+void ClaimCall::handle_condition(const ConditionCheck::Outcome& outcome) {
+  unchanged_through_ = std::max(unchanged_through_, outcome.unchanged_through);
+  const Duration remaining_time = request_.deadline - leader_.partition.log.advance_clock();
+  if (outcome.is_stale) {
+    cancel_pending_take();
+    stage_ = Stage::kStale;
+  } else if (stage_ == Stage::kPending) {
+    if (!outcome.is_final) return wait_to_retry(wait_cause_, kConditionPollInterval);
+    stage_ = Stage::kConfirming;
+  } else if (outcome.close_delay > remaining_time) {
+    fail_call(make_error(ErrorCode::kUnavailable,
+                         "unchanged_since needs a final range, and the story closes one after {}, but the timeout ends "
+                         "in {}",
+                         outcome.close_delay, remaining_time - remaining_time % 1ms));
+  } else {
+    stage_ = Stage::kChecked;
+  }
+  end_wait({});
+}
+
+void ClaimCall::store_take(const ClaimDecision& decision) {
+  const StoredShard& shard = store_.get_shard();
+  ClaimEventWriter& writer = store_.get_writer();
+  writer.prepare_entry();
+  for (const ClaimRecord& revoked : decision.revoked) {
+    store_.store_checkpoint(revoked);
+    leader_.proposer.request_entry();
+  }
+  const ClaimRecord* current = store_.find_record(request_.claim_id);
+  const ClaimSummary& summary = store_.get_summary();
+  const Timestamp lost_through = std::max(summary.lost_through, shard.record.lost_through);
+  const bool may_have_ended = request_.may_have_former_claim || shard.record.story.may_repeat_claims ||
+                              lookup_.has_won_take || summary.expired_through != Timestamp() ||
+                              (!retention_ && store_.may_have_expired(shard.record.story.created_at));
+  const bool may_have_missed_take =
+      current != nullptr ? current->updated_at < lost_through : may_have_ended || lost_through != Timestamp();
+  const bool is_first = current == nullptr && ids_.value().find_original(shard, kClaimIdIndex) == nullptr;
+  if (is_first) ids_.value().log_id_floor(shard, leader_.proposer);
+  const ClaimTime time = store_.allocate_stamp();
+  const std::string operation_id = is_first ? request_.claim_id : writer.generate_id(time.partition_clock);
+  const ClaimEvent take = make_take_event(request_, current, may_have_missed_take, operation_id, time);
+  store_.store_event(take, operation_id, time.partition_clock);
+  store_.checkpoint_oldest_entry();
+  if (take.type == ClaimEventType::kTake) return finish_call(ClaimVerdict::kApplied);
+  leader_.proposer.request_entry();
+  store_.get_table().add_pending_take(request_.claim_id, request_.pool);
+  stage_ = Stage::kPending;
+  pending_record_ = take.record;
+  pending_event_id_ = operation_id;
+  ids_.reset();
+  check_condition();
+}
+
+void ClaimCall::store_update() {
+  const StoredShard& shard = store_.get_shard();
+  const ClaimRecord current = *store_.find_record(request_.claim_id);
+  const bool is_finish = request_.action == ClaimAction::kFinish;
+  ClaimEventWriter& writer = store_.get_writer();
+  writer.prepare_entry();
+  if (is_finish) {
+    if (const IdRecord* original = ids_.value().find_original(shard, kFinishIdIndex))
+      return fail_call(make_conflict_error(format_finish_id(current.id), "of the story"), original->timestamp);
+    ids_.value().log_id_floor(shard, leader_.proposer);
+  }
+  if (request_.result_kind) {
+    const Timestamp stamp = writer.allocate_stamp();
+    writer.store_event(
+        {stamp, writer.generate_id(stamp), *request_.result_kind, current.run_id, request_.payload.value_or("")});
+  }
+  const ClaimTime time = store_.allocate_stamp();
+  store_.store_event(make_update_event(request_, current, time),
+                     is_finish ? format_finish_id(current.id) : writer.generate_id(time.partition_clock),
+                     time.partition_clock);
+  store_.checkpoint_oldest_entry();
+  finish_call(ClaimVerdict::kApplied);
+}
+
+void ClaimCall::store_confirmation() {
+  store_.get_writer().prepare_entry();
+  const ClaimTime time = store_.allocate_stamp();
+  store_.store_event(make_confirmation_event(pending_record_, time),
+                     store_.get_writer().generate_id(time.partition_clock), time.partition_clock);
+  finish_call(ClaimVerdict::kApplied);
+}
+
+void ClaimCall::cancel_pending_take() {
+  if ((stage_ == Stage::kPending || stage_ == Stage::kConfirming) && table_version_ == store_.get_table_version())
+    store_.get_table().remove_pending_take(request_.claim_id);
+}
+
+void ClaimCall::start_wait(std::string cause) {
+  STORYLOG_CHECK(!is_waiting_);
+  is_waiting_ = true;
+  wait_cause_ = {ErrorCode::kUnavailable, std::move(cause)};
+}
+
+void ClaimCall::end_wait(const Result<void>& result) {
+  STORYLOG_CHECK(is_waiting_);
+  if (!result && is_retryable(result.error().code))
+    return wait_to_retry({ErrorCode::kUnavailable, result.error().message}, kRetryDelay);
+  if (!result) fail_call(result.error());
+  is_waiting_ = false;
+  const Task on_progress = on_progress_;
+  on_progress();
+}
+
+void ClaimCall::wait_to_retry(Error cause, Duration delay) {
+  is_waiting_ = true;
+  wait_cause_ = std::move(cause);
+  if (!retry_timer_) retry_timer_ = leader_.partition.keeper.node.runtime.create_timer();
+  retry_timer_->start(delay, [this] { end_wait({}); });
+}
+
+ChangeClaimReply ClaimCall::make_timeout_reply(const Error& cause) const {
+  return {
+      .error = make_error(cause.code, "claim {:?} is unchanged at the timeout: {}", request_.claim_id, cause.message),
+      .time = leader_.partition.log.advance_clock()};
+}
+
+void ClaimCall::fail_call(Error error, std::optional<Timestamp> conflict_timestamp) {
+  if (error.code == ErrorCode::kLeaseLost) {
+    finish_call(ClaimVerdict::kFailed);
+  } else {
+    reply_ = {.time = leader_.partition.log.advance_clock(), .conflict_timestamp = conflict_timestamp};
+  }
+  reply_.value().error = std::move(error);
+}
+
+void ClaimCall::finish_call(ClaimVerdict verdict) {
+  const ClaimTime time = store_.read_clocks();
+  ChangeClaimReply& reply = reply_.emplace();
+  reply = {.verdict = verdict, .time = time.partition_clock, .lost_through = store_.get_lost_through()};
+  const ClaimRecord* record = store_.find_record(request_.claim_id);
+  if (record == nullptr) return;
+  reply.claim = {*record, get_claim_state(*record, time)};
+  if (verdict == ClaimVerdict::kApplied && request_.requests_bound)
+    reply.stamp_bound = get_stamp_bound(*record, time.partition_clock, retention_.value_or(store_.get_min_retention()));
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,103 @@
+#include "keeper/claims/claim_loader.h"
+
+#include <algorithm>
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kMaxConditionCheckCount = 32;
+
+}  // namespace
+
+void ClaimLoader::load_claims(Timestamp start, std::optional<StoryLayout> layout, Callback<void> callback) {
+  callback_ = std::move(callback);
+  // A provisional event is committed too. Repeating those of a failed call leaves the same table.
+  ReplayOptions options{.start = std::max(start, applied_through_),
+                        .filter = {.kinds = {std::string(kClaimKind), std::string(kClaimRenewalKind)}},
+                        .wait = 0s,
+                        .timeout = 5s,
+                        .page_bytes = 256 * kKiB,
+                        .skip_lost = true};
+  reader_ = std::make_unique<RangeReader>(session_, story_, std::move(options));
+  if (layout) reader_->set_layout(std::move(*layout));
+  read_next_batch();
+}
+
+void ClaimLoader::read_next_batch() {
+  reader_->read_batch(
+      [this](const Result<EventBatch>& batch) { batch ? handle_batch(*batch) : finish_load(batch.error()); });
+}
+
+void ClaimLoader::handle_batch(const EventBatch& batch) {
+  for (const Event& event : batch.events) apply_event(event);
+  for (const LostRange& range : batch.verdict ? batch.verdict->lost_ranges : batch.lost_ranges)
+    claims_.lost_through = std::max(claims_.lost_through, range.end);
+  applied_through_ = std::max(applied_through_, batch.complete_through);
+  if (!batch.verdict) return read_next_batch();
+  // Without its leader, a replica may lack committed events.
+  if (const std::vector<std::string>& keepers = batch.verdict->overdue_keepers; !keepers.empty())
+    return finish_load(make_error(ErrorCode::kUnavailable, "keeper {} is overdue", keepers.front()));
+  check_conditions();
+}
+
+void ClaimLoader::apply_event(const Event& event) {
+  std::optional<ClaimEvent> decoded = decode_claim_event(event);
+  if (!decoded) return;
+  if (decoded->type != ClaimEventType::kPendingTake) undecided_takes_.erase(decoded->record.id);
+  claims_.has_unleased_claims |= is_unleased_first_take(*decoded, event.operation_id);
+  if (decoded->legacy) return apply_legacy_step(std::move(*decoded), event);
+  claims_.table.apply_event(*decoded, event.operation_id, event.timestamp);
+}
+
+void ClaimLoader::apply_legacy_step(ClaimEvent step, const Event& event) {
+  claims_.last_legacy_at = std::max(claims_.last_legacy_at, event.timestamp);
+  const std::string claim_id = step.record.id;
+  LegacyClaimStep& legacy = step.legacy.value();
+  if (step.type == ClaimEventType::kCheckpoint) return set_state(claim_id, std::move(legacy.previous), event.timestamp);
+  // The id owner finds a generated id only in its own hash range.
+  if (is_unleased_first_take(step, event.operation_id) && !is_generated_id(claim_id))
+    return claims_.table.remove_entry(claim_id);
+  if (legacy.unchanged_since) {
+    undecided_takes_[claim_id] = {{.start = *legacy.unchanged_since,
+                                   .filter = {.kinds = std::move(legacy.kinds)},
+                                   .take_timestamp = event.timestamp,
+                                   .take_id = std::string(event.operation_id)},
+                                  std::move(legacy.previous)};
+  }
+  claims_.table.set_entry(std::move(step.record), event.timestamp);
+}
+
+void ClaimLoader::set_state(const std::string& claim_id, std::optional<ClaimRecord> record, Timestamp stored_at) {
+  record ? claims_.table.set_entry(std::move(*record), stored_at) : claims_.table.remove_entry(claim_id);
+}
+
+void ClaimLoader::check_conditions() {
+  if (undecided_takes_.empty()) return finish_load({});
+  for (const auto& [claim_id, take] : undecided_takes_) {
+    if (condition_checks_.size() == kMaxConditionCheckCount) break;
+    condition_checks_.try_emplace(claim_id, session_, story_.path, take.condition,
+                                  std::bind_front(&ClaimLoader::handle_condition, this, claim_id));
+  }
+}
+
+void ClaimLoader::handle_condition(const std::string& claim_id, const Result<ConditionCheck::Outcome>& outcome) {
+  if (!outcome && is_retryable(outcome.error().code)) return finish_load(outcome.error());
+  if (outcome && !outcome->is_final) {
+    return finish_load(make_error(ErrorCode::kUnavailable,
+                                  "claim {:?} has a take with unchanged_since whose range is open", claim_id));
+  }
+  // A take whose range can no longer be read keeps the claim, because its call may have won.
+  UndecidedTake take = std::move(undecided_takes_.extract(claim_id).mapped());
+  if (outcome && outcome->is_stale)
+    set_state(claim_id, std::move(take.previous), take.condition.take_timestamp.value());
+  condition_checks_.erase(claim_id);
+  check_conditions();
+}
+
+void ClaimLoader::finish_load(Result<void> result) {
+  reader_.reset();
+  condition_checks_.clear();
+  std::exchange(callback_, {})(std::move(result));
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "keeper/claims/claim_table.h"
+#include "keeper/claims/condition_check.h"
+
+namespace storylog::keeper {
+
+struct LoadedClaims {
+  ClaimTable table;
+  bool has_unleased_claims = false;
+  Timestamp lost_through;    // The end of the last lost range that was read across, or the epoch.
+  Timestamp last_legacy_at;  // The stamp of the newest event of a release before 0.5.0, or the epoch.
+};
+
+// Builds a story's table by replaying its claim events up to now. No claim event may be proposed meanwhile.
+class ClaimLoader {
+ public:
+  ClaimLoader(Session& session, StoryDescriptor story) : session_(session), story_(std::move(story)) {}
+
+  // Reads from `start`, or from where a failed call stopped if that is later. With `layout`, reads only its shards and
+  // their predecessors, and needs no coordinator. Destruction is allowed inside `callback`.
+  void load_claims(Timestamp start, std::optional<StoryLayout> layout, Callback<void> callback);
+  // Requires that load_claims has succeeded.
+  LoadedClaims take_claims() { return std::move(claims_); }
+
+ private:
+  // A legacy take with a condition that is its claim's newest event, so no event records its outcome.
+  struct UndecidedTake {
+    ClaimCondition condition;
+    std::optional<ClaimRecord> previous;
+  };
+
+  void read_next_batch();
+  void handle_batch(const EventBatch& batch);
+  void apply_event(const Event& event);
+  void apply_legacy_step(ClaimEvent step, const Event& event);
+  void set_state(const std::string& claim_id, std::optional<ClaimRecord> record, Timestamp stored_at);
+  void check_conditions();
+  void handle_condition(const std::string& claim_id, const Result<ConditionCheck::Outcome>& outcome);
+  void finish_load(Result<void> result);
+
+  Session& session_;
+  const StoryDescriptor story_;
+  Callback<void> callback_;
+  LoadedClaims claims_;
+  Timestamp applied_through_;  // Every event below it is applied.
+  std::map<std::string, UndecidedTake> undecided_takes_;
+  std::map<std::string, ConditionCheck> condition_checks_;  // Of some of those.
+  std::unique_ptr<RangeReader> reader_;
+};
+
+}  // namespace storylog::keeper

@@ -1,0 +1,77 @@
+#include "keeper/claims/claim_migration.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kBatchClaimCount = 512;
+
+}  // namespace
+
+void restart_leases(LoadedClaims& claims, Timestamp now) {
+  for (auto next = claims.table.get_entries().begin(); next != claims.table.get_entries().end();) {
+    auto [record, stored_at] = (next++)->second;
+    if (!record.lease || record.phase != ClaimPhase::kTaken) continue;
+    const bool has_expired =
+        claims.last_legacy_at - record.lease_start >= *record.lease && record.updated_at >= claims.lost_through;
+    record.lease_clock = has_expired ? -*record.lease : 0s;
+    if (!has_expired) record.lease_start = now;
+    claims.table.set_entry(std::move(record), stored_at);
+  }
+}
+
+Result<bool> ClaimMigration::advance_migration(const StoredShard& shard, Timestamp cutoff) {
+  if (is_committing_) return false;
+  if (batch_.empty()) select_batch(shard);
+  if (batch_.empty()) return true;
+  if (const std::string* cause = leader_.partition.back_pressure.find_cause(shard.record.story.path))
+    return Error{ErrorCode::kOverloaded, *cause};
+  if (finish_ids_) {
+    if (Result<bool> is_checked = finish_ids_->advance_check(shard, cutoff); !is_checked || !*is_checked)
+      return is_checked;
+  }
+  store_batch(shard);
+  is_committing_ = true;
+  const auto on_committed = scope_.bind([this] {
+    is_committing_ = false;
+    const Task on_progress = on_progress_;
+    on_progress();
+  });
+  leader_.proposer.wait_for_commit([&runtime = leader_.partition.keeper.node.runtime, on_committed](bool is_committed) {
+    if (is_committed) runtime.post_task(on_committed);
+  });
+  return false;
+}
+
+void ClaimMigration::select_batch(const StoredShard& shard) {
+  std::vector<std::string> finish_ids;
+  const ClaimTable::Entries& entries = table_.get_entries();
+  for (auto entry = entries.upper_bound(last_claim_id_); entry != entries.end() && batch_.size() < kBatchClaimCount;
+       ++entry) {
+    const ClaimRecord& record = batch_.emplace_back(entry->second.record);
+    if (record.phase == ClaimPhase::kFinished) finish_ids.push_back(format_finish_id(record.id));
+    last_claim_id_ = record.id;
+  }
+  if (!finish_ids.empty()) finish_ids_.emplace(leader_.partition, shard, finish_ids, on_progress_);
+}
+
+// If another event has a claim's finish id, the finished claim stays in the table.
+void ClaimMigration::store_batch(const StoredShard& shard) {
+  writer_.prepare_entry();
+  if (finish_ids_) finish_ids_->log_id_floor(shard, leader_.proposer);
+  size_t finish_index = 0;
+  for (ClaimRecord& record : std::exchange(batch_, {})) {
+    const bool gets_finish_id =
+        record.phase == ClaimPhase::kFinished && finish_ids_.value().find_original(shard, finish_index++) == nullptr;
+    if (table_.find_record(record.id) == nullptr) continue;  // It has ended.
+    const Timestamp stamp = writer_.allocate_stamp();
+    const std::string operation_id = gets_finish_id ? format_finish_id(record.id) : writer_.generate_id(stamp);
+    if (gets_finish_id) record.updated_at = stamp;  // The id stays taken for that long.
+    const ClaimEvent event{gets_finish_id ? ClaimEventType::kFinishReference : ClaimEventType::kCheckpoint,
+                           std::move(record)};
+    writer_.store_claim_event(event, operation_id, stamp);
+    table_.apply_event(event, operation_id, stamp);
+  }
+  finish_ids_.reset();
+}
+
+}  // namespace storylog::keeper

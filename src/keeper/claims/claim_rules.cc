@@ -1,0 +1,150 @@
+#include "keeper/claims/claim_rules.h"
+
+#include <algorithm>
+
+#include "core/format.h"
+#include "core/hash.h"
+#include "core/logging.h"
+#include "core/operation_id.h"
+
+namespace storylog::keeper {
+namespace {
+
+ClaimDecision make_failure(Error error) { return {ClaimVerdict::kFailed, std::move(error)}; }
+
+void start_lease(ClaimRecord& record, ClaimTime time) {
+  if (!record.lease) return;
+  record.lease_start = time.partition_clock;
+  record.lease_clock = time.lease_clock;
+}
+
+ClaimDecision decide_take(const ChangeClaimRequest& request, const ClaimRecord* current, const ClaimTable& table,
+                          ClaimTime time) {
+  if (current != nullptr) {
+    if (current->nonce == request.nonce) return {};  // An earlier leader has stored this call's take.
+    const ClaimState state = get_claim_state(*current, time);
+    if (state == ClaimState::kHeld || state == ClaimState::kFinished) return {ClaimVerdict::kTaken};
+  } else if (is_generated_id(request.claim_id) || can_affect_claim({.operation_id = request.claim_id})) {
+    return make_failure(make_error(ErrorCode::kInvalidArgument,
+                                   "operation_id {:?} has the form of an id that storylog generates, so it cannot name "
+                                   "a new claim",
+                                   request.claim_id));
+  }
+  if (request.pool.empty()) return {.stores_event = true};
+  auto revoked = table.plan_admission(request.pool, request.pool_limit, request.claim_id, time);
+  if (!revoked) return {ClaimVerdict::kPoolFull};
+  return {.stores_event = true, .revoked = std::move(*revoked)};
+}
+
+ClaimDecision make_lease_loss(const ChangeClaimRequest& request, const ClaimRecord* current) {
+  std::string cause = "it is free";
+  if (current != nullptr && current->phase == ClaimPhase::kRevoked) {
+    cause = fmt::format("its lease has expired, and another claim has its slot in pool {:?}", current->pool);
+  } else if (current != nullptr && current->phase != ClaimPhase::kReleased) {
+    cause = fmt::format("{:?} has {} it with generation {}, taken at {}", current->owner,
+                        current->phase == ClaimPhase::kFinished ? "finished" : "won", current->generation,
+                        current->taken_at);
+  }
+  return make_failure(make_error(ErrorCode::kLeaseLost, "{:?} does not hold claim {:?} with generation {}: {}",
+                                 request.owner, request.claim_id, request.generation, cause));
+}
+
+bool is_holder(const ChangeClaimRequest& request, const ClaimRecord& record) {
+  return record.owner == request.owner && record.generation == request.generation &&
+         record.taken_at == request.taken_at.value_or(record.taken_at);
+}
+
+// Returns whether the holder's request needs no event although the claim is no longer taken.
+bool is_satisfied(const ChangeClaimRequest& request, const ClaimRecord& record, ClaimTime time) {
+  if (record.phase == ClaimPhase::kReleased) {
+    return request.action == ClaimAction::kRelease ||
+           (request.requests_bound && time.partition_clock < record.fenced_until);
+  }
+  if (record.phase != ClaimPhase::kFinished) return false;
+  const bool has_same_result = request.payload
+                                   ? !record.result_id.empty() && record.result_hash == compute_hash64(*request.payload)
+                                   : record.result_id.empty();
+  return request.requests_bound || (request.action == ClaimAction::kFinish && has_same_result);
+}
+
+}  // namespace
+
+ClaimDecision decide_claim_change(const ChangeClaimRequest& request, const ClaimRecord* current,
+                                  const ClaimTable& table, ClaimTime time) {
+  if (request.action == ClaimAction::kTake) return decide_take(request, current, table, time);
+  if (current == nullptr || !is_holder(request, *current)) return make_lease_loss(request, current);
+  if (current->phase != ClaimPhase::kTaken)
+    return is_satisfied(request, *current, time) ? ClaimDecision() : make_lease_loss(request, current);
+  if (request.requests_bound && !request.lease && !current->lease) {
+    return make_failure(make_error(ErrorCode::kInvalidArgument, "claim {:?} has no lease, so it cannot fence a writer",
+                                   request.claim_id));
+  }
+  return {.stores_event = true};
+}
+
+ClaimEvent make_take_event(const ChangeClaimRequest& request, const ClaimRecord* current, bool may_have_missed_take,
+                           const std::string& operation_id, ClaimTime time) {
+  const Timestamp stamp = time.partition_clock;
+  STORYLOG_CHECK(current == nullptr || (current->phase != ClaimPhase::kFinished && stamp >= current->fenced_until));
+  uint64_t previous_generation = current == nullptr ? 0 : current->generation;
+  // Microseconds, which JSON numbers hold exactly.
+  if (may_have_missed_take)
+    previous_generation = std::max<uint64_t>(previous_generation, get_nanoseconds(stamp) / 1000);
+  ClaimRecord record{.id = request.claim_id,
+                     .owner = request.owner,
+                     .generation = previous_generation + 1,
+                     .nonce = request.nonce,
+                     .run_id = request.run_id,
+                     .pool = request.pool,
+                     .taken_at = stamp,
+                     .payload_id = request.payload ? operation_id : std::string(),
+                     .updated_at = stamp,
+                     .lease = request.lease};
+  start_lease(record, time);
+  return {request.unchanged_since ? ClaimEventType::kPendingTake : ClaimEventType::kTake, std::move(record),
+          request.payload};
+}
+
+ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecord& current, ClaimTime time) {
+  STORYLOG_CHECK(request.action != ClaimAction::kTake && current.phase == ClaimPhase::kTaken);
+  ClaimRecord record = current;
+  record.updated_at = time.partition_clock;
+  if (request.action == ClaimAction::kRenew) {
+    if (request.lease) record.lease = request.lease;
+    start_lease(record, time);
+    if (request.requests_bound) {
+      const Timestamp bound = time.partition_clock + std::min(record.lease.value(), kMaxStampBoundLead);
+      record.fenced_until = std::max(record.fenced_until, bound);
+    }
+    return {ClaimEventType::kRenewal, std::move(record)};
+  }
+  record.lease.reset();
+  record.lease_start = {};
+  record.lease_clock = {};
+  if (request.action == ClaimAction::kRelease) {
+    record.phase = ClaimPhase::kReleased;
+    return {ClaimEventType::kRelease, std::move(record)};
+  }
+  record.phase = ClaimPhase::kFinished;
+  record.finished_at = time.partition_clock;
+  if (request.payload) {
+    record.result_id = format_finish_id(record.id);
+    record.result_hash = compute_hash64(*request.payload);
+  }
+  return {ClaimEventType::kFinish, std::move(record), request.payload};
+}
+
+ClaimEvent make_confirmation_event(ClaimRecord pending, ClaimTime time) {
+  pending.updated_at = time.partition_clock;
+  start_lease(pending, time);
+  return {ClaimEventType::kRenewal, std::move(pending)};
+}
+
+// A finished claim cannot be won until the story expires its finish.
+Timestamp get_stamp_bound(const ClaimRecord& record, Timestamp partition_clock, Duration retention) {
+  if (record.phase != ClaimPhase::kFinished) return record.fenced_until;
+  const Duration lead = std::min(retention - (partition_clock - record.updated_at), kMaxStampBoundLead);
+  return std::max(record.fenced_until, partition_clock + lead);
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,301 @@
+#include "keeper/claims/claim_store.h"
+
+#include "core/logging.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr Duration kCheckpointAge = 20s;
+constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kMaxUnrequestedRetryDuration = 1min;
+// A segment that had no readable copy may have one again.
+constexpr Duration kReadOnlyLifetime = 5s;
+
+}  // namespace
+
+ClaimStore::ClaimStore(const ClaimLeader& leader, LeaseClock& lease_clock, ShardId shard, Task on_change)
+    : leader_(leader),
+      lease_clock_(lease_clock),
+      shard_(shard),
+      on_change_(std::move(on_change)),
+      retry_timer_(leader.partition.keeper.node.runtime.create_timer()) {
+  discard_table();
+}
+
+bool ClaimStore::is_open() const {
+  const ShardRecord* record = leader_.proposer.find_shard(shard_);
+  return record != nullptr && record->is_open() && leader_.partition.state.find_open_shard(shard_) != nullptr;
+}
+
+StoryLayout ClaimStore::make_layout() const {
+  const ShardRecord& record = get_record();
+  return {.story = record.story,
+          .shards = {record.shard},
+          .mergers = leader_.partition.keeper.claims.coordinator_probe.list_mergers(record.story.id)};
+}
+
+Timestamp ClaimStore::find_unaccepted_loss() const {
+  const ShardRecord& record = get_record();
+  if (record.lost_through > record.accepted_loss_through || record.last_loss_at > record.loss_accepted_at)
+    return std::max(record.lost_through, record.last_loss_at);
+  return record.story.may_repeat_claims && record.accepted_loss_through == Timestamp() ? record.story.created_at
+                                                                                       : Timestamp();
+}
+
+bool ClaimStore::can_start_migration() const {
+  const ShardRecord& record = get_record();
+  return find_unaccepted_loss() == Timestamp() &&
+         (record.trimmed_through >= record.lost_through ||
+          has_publication_wait_ended(record, leader_.partition.state.get_clock()));
+}
+
+Result<void> ClaimStore::require_table(bool is_change) {
+  required_time_ = leader_.partition.keeper.node.runtime.get_monotonic_time();
+  if (state_ == State::kReadOnly && can_start_migration() &&
+      (!may_migrate_ || required_time_ - load_end_time_ > kReadOnlyLifetime))
+    discard_table();
+  const bool is_full = !get_record().claims;
+  if (state_ == State::kUnloaded && (!is_change || !is_full || can_start_migration())) start_load(is_full);
+  update_lease_clock();
+  const ShardRecord& record = get_record();
+  if (is_change) {
+    Timestamp lost_through = find_unaccepted_loss();
+    if (state_ == State::kReadOnly && summary_.lost_through > record.accepted_loss_through)
+      lost_through = std::max(lost_through, summary_.lost_through);
+    if (lost_through != Timestamp()) return make_unaccepted_loss_error(record.story.path, lost_through);
+  }
+  if (state_ == State::kReady || (state_ == State::kReadOnly && !is_change)) return {};
+  if (!is_loading()) return Error{ErrorCode::kUnavailable, "the mergers have not recorded the story's lost range yet"};
+  return make_error(ErrorCode::kUnavailable, "the leader is loading the claims of story {}{}{}", record.story.path,
+                    delay_cause_.empty() ? "" : ": ", delay_cause_);
+}
+
+void ClaimStore::handle_loss_change() {
+  if (state_ != State::kReady || !get_record().claims) discard_table();
+}
+
+void ClaimStore::discard_table() {
+  state_ = State::kUnloaded;
+  ++table_version_;
+  table_ = {};
+  cached_records_ = LruCache<std::string, ClaimRecord>(kCachedRecordCount);
+  is_full_load_ = !get_record().claims;
+  summary_ = get_record().claims.value_or(ClaimSummary());
+  delay_cause_.clear();
+  migration_.reset();
+  loader_.reset();
+  retry_timer_->cancel();
+  load_scope_.cancel_callbacks();
+}
+
+void ClaimStore::start_load(bool is_full) {
+  is_full_load_ = is_full;
+  if (!is_full && !summary_.open_from) {
+    state_ = State::kReady;
+    return;
+  }
+  if (is_full) summary_ = {.expired_through = summary_.expired_through, .is_lease_clock_stopped = true};
+  state_ = State::kLoading;
+  may_migrate_ = can_start_migration();
+  loader_ = std::make_unique<ClaimLoader>(leader_.partition.keeper.session, get_record().story);
+  continue_load();
+}
+
+// The logged cutoff is lost with the summary, so a full load needs a new one. Any other load needs it only if the
+// story's files have expired.
+void ClaimStore::continue_load() {
+  const auto read_events = [this] {
+    const Timestamp start = is_full_load_ ? get_record().story.created_at : summary_.open_from.value();
+    loader_->load_claims(std::max(start, summary_.expired_through),
+                         is_full_load_ ? std::nullopt : std::optional(make_layout()),
+                         [this](const Result<void>& loaded) {
+                           if (is_open())
+                             loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
+                         });
+  };
+  if ((!is_full_load_ && delay_cause_.empty()) || !may_have_expired(get_record().story.created_at))
+    return read_events();
+  refresh_cutoff(load_scope_.bind([this, read_events](std::optional<Duration> retention) {
+    if (retention || !is_full_load_) return read_events();
+    retry_step({ErrorCode::kUnavailable, "no coordinator reports the story's expiry"}, &ClaimStore::continue_load);
+  }));
+}
+
+void ClaimStore::retry_step(const Error& error, void (ClaimStore::*step)()) {
+  delay_cause_ = error.message;
+  if (leader_.partition.keeper.node.runtime.get_monotonic_time() - required_time_ > kMaxUnrequestedRetryDuration)
+    return discard_table();
+  retry_timer_->start(kRetryDelay, [this, step] {
+    if (is_open()) (this->*step)();
+  });
+}
+
+void ClaimStore::finish_load() {
+  STORYLOG_CHECK(state_ == State::kLoading);
+  LoadedClaims claims = std::exchange(loader_, nullptr)->take_claims();
+  delay_cause_.clear();
+  if (!is_full_load_ && claims.lost_through > summary_.lost_through) return start_load(/*is_full=*/true);
+  claims.table.remove_ended_claims(summary_.expired_through);
+  const KeeperContext& keeper = leader_.partition.keeper;
+  const Timestamp now = leader_.partition.log.advance_clock();
+  if (is_full_load_) {
+    restart_leases(claims, now);
+    summary_.has_unleased_claims = claims.has_unleased_claims;
+    summary_.lost_through = claims.lost_through;
+  } else if (keeper.options.claim_load_observer) {
+    keeper.options.claim_load_observer(get_record().story, std::max(now, get_record().min_stamp), summary_,
+                                       claims.table);
+  }
+  table_ = std::move(claims.table);
+  load_end_time_ = keeper.node.runtime.get_monotonic_time();
+  if (!is_full_load_) {
+    state_ = State::kReady;
+  } else if (!may_migrate_ || !can_start_migration() || claims.lost_through > get_record().accepted_loss_through) {
+    state_ = State::kReadOnly;
+  } else {
+    state_ = State::kMigrating;
+    // The checkpoints have another lease clock, so an interrupted migration must be repeated.
+    if (ShardRecord record = get_record(); std::exchange(record.claims, std::nullopt))
+      leader_.proposer.update_shard(std::move(record));
+    migration_ = std::make_unique<ClaimMigration>(leader_, writer_, table_, [this] {
+      if (is_open()) continue_migration();
+    });
+    return continue_migration();
+  }
+  update_lease_clock();
+  on_change_();
+}
+
+void ClaimStore::continue_migration() {
+  STORYLOG_CHECK(state_ == State::kMigrating);
+  if (leader_.partition.log.advance_clock() < get_record().min_stamp)
+    return retry_step({ErrorCode::kUnavailable, "the shard's first stamp is ahead"}, &ClaimStore::continue_migration);
+  const Result<bool> is_done = migration_->advance_migration(get_shard(), summary_.expired_through);
+  if (!is_done) return retry_step(is_done.error(), &ClaimStore::continue_migration);
+  if (!*is_done) return;
+  migration_.reset();
+  state_ = State::kReady;
+  is_full_load_ = false;
+  if (const ClaimTable::Entry* oldest = table_.find_oldest_entry()) summary_.open_from = oldest->stored_at;
+  log_summary();
+  update_lease_clock();
+  on_change_();
+}
+
+void ClaimStore::update_lease_clock() {
+  const bool can_renew = state_ == State::kReady && find_unaccepted_loss() == Timestamp() && check_storage();
+  const bool must_stop = !can_renew && summary_.open_from;
+  if (is_full_load_ || summary_.is_lease_clock_stopped == must_stop) return;
+  summary_.set_lease_clock_stopped(must_stop, lease_clock_.advance_clock());
+  log_summary();
+}
+
+void ClaimStore::log_summary() {
+  if (is_full_load_) return;
+  ShardRecord record = get_record();
+  record.claims = summary_;
+  leader_.proposer.update_shard(std::move(record));
+}
+
+void ClaimStore::run_maintenance() {
+  if (state_ != State::kReady) return;
+  const ClaimTable::Entry* oldest = table_.find_oldest_entry();
+  if (const auto open_from = oldest == nullptr ? std::nullopt : std::optional(oldest->stored_at);
+      open_from != summary_.open_from) {
+    summary_.open_from = open_from;
+    log_summary();
+  }
+  update_lease_clock();
+  if (oldest != nullptr && may_have_expired(table_.get_min_updated_at())) refresh_cutoff([](auto /*retention*/) {});
+}
+
+size_t ClaimStore::get_memory_bytes() const {
+  constexpr size_t kFixedBytes = 4 * kKiB;
+  constexpr size_t kCachedRecordBytes = 512;
+  return kFixedBytes + table_.get_memory_bytes() + kCachedRecordBytes * std::min(insertion_count_, kCachedRecordCount);
+}
+
+bool ClaimStore::may_have_expired(Timestamp timestamp, Duration lead) const {
+  ClusterClock& clock = leader_.partition.keeper.node.clock;
+  return clock.get_time() + clock.get_max_offset() + lead - timestamp > get_min_retention();
+}
+
+void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> callback) {
+  const auto on_status = [this, callback = std::move(callback)](const std::optional<StoryStatus>& status) {
+    if (!is_open()) return;
+    if (!status || status->is_deleted) return callback(std::nullopt);
+    const Duration retention = status->retention.value_or(Duration::max());
+    if (status->expired_through == Timestamp()) leader_.proposer.initialize_min_retention(shard_, retention);
+    if (status->expired_through > summary_.expired_through) {
+      summary_.expired_through = status->expired_through;
+      log_summary();
+      table_.remove_ended_claims(summary_.expired_through);
+    }
+    callback(retention);
+  };
+  leader_.partition.keeper.claims.expiry_checker.fetch_status(get_record().story.id, scope_.bind(on_status));
+}
+
+ClaimTime ClaimStore::read_clocks() {
+  return {leader_.partition.log.advance_clock(), summary_.get_lease_clock(lease_clock_.advance_clock())};
+}
+
+Timestamp ClaimStore::get_lost_through() const {
+  const Timestamp lost_through = std::max(summary_.lost_through, find_unaccepted_loss());
+  return lost_through > summary_.expired_through ? lost_through : Timestamp();
+}
+
+const ClaimRecord* ClaimStore::find_record(const std::string& claim_id) {
+  if (const ClaimRecord* record = table_.find_record(claim_id)) return record;
+  const ClaimRecord* cached = cached_records_.find(claim_id);
+  return cached != nullptr && cached->updated_at >= summary_.expired_through ? cached : nullptr;
+}
+
+void ClaimStore::cache_record(const ClaimRecord& record) {
+  cached_records_.insert(record.id, record);
+  ++insertion_count_;
+}
+
+Result<void> ClaimStore::check_storage() const {
+  const std::string& path = get_record().story.path;
+  const ChronicleLimiter* limiter = leader_.partition.keeper.quotas.find_limiter(path);
+  if (limiter != nullptr && !limiter->get_refusal_cause().empty())
+    return Error{ErrorCode::kQuotaExceeded, limiter->get_refusal_cause()};
+  if (const std::string* cause = leader_.partition.back_pressure.find_cause(path))
+    return Error{ErrorCode::kOverloaded, *cause};
+  return {};
+}
+
+ClaimTime ClaimStore::allocate_stamp() {
+  const Duration lease_clock = summary_.get_lease_clock(lease_clock_.advance_clock());
+  return {writer_.allocate_stamp(), lease_clock};
+}
+
+void ClaimStore::store_event(const ClaimEvent& event, const std::string& operation_id, Timestamp stamp) {
+  STORYLOG_CHECK(state_ == State::kReady && stamp >= get_record().min_stamp);
+  writer_.store_claim_event(event, operation_id, stamp);
+  if (event.type == ClaimEventType::kPendingTake) return;
+  table_.apply_event(event, operation_id, stamp);
+  const ClaimSummary previous_summary = summary_;
+  if (table_.find_record(event.record.id) != nullptr) {
+    cached_records_.erase(event.record.id);
+    if (!summary_.open_from) summary_.open_from = stamp;
+  } else {
+    cache_record(event.record);
+    summary_.has_unleased_claims |= event.type == ClaimEventType::kTake;
+  }
+  if (summary_ != previous_summary) log_summary();
+}
+
+void ClaimStore::store_checkpoint(ClaimRecord record) {
+  const Timestamp stamp = writer_.allocate_stamp();
+  store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
+}
+
+void ClaimStore::checkpoint_oldest_entry() {
+  const ClaimTable::Entry* oldest = table_.find_oldest_entry();
+  if (oldest != nullptr && leader_.partition.log.advance_clock() - oldest->stored_at > kCheckpointAge)
+    store_checkpoint(oldest->record);
+}
+
+}  // namespace storylog::keeper

@@ -1,0 +1,122 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "core/lru_cache.h"
+#include "keeper/claims/claim_migration.h"
+#include "keeper/claims/lease_clock.h"
+
+namespace storylog::keeper {
+
+// The claims of one story at the leader of its id owner: loads their table, and keeps it equal to the proposed events.
+// Every method requires is_open().
+//
+// Invariants:
+// - If ShardRecord::claims is present, a replay from its `open_from` yields the table. It falls in the entry of the
+//   event that needs it.
+// - A cutoff is proposed before any claim is treated as ended.
+// - The story's lease clock is stopped while a renewal could not be stored.
+class ClaimStore {
+ public:
+  // `on_change` runs when require_table may have another result. It does not destroy the store.
+  ClaimStore(const ClaimLeader& leader, LeaseClock& lease_clock, ShardId shard, Task on_change);
+
+  // Returns whether the shard is open, and its end is not proposed.
+  bool is_open() const;
+  const StoredShard& get_shard() const { return *leader_.partition.state.find_open_shard(shard_); }
+  // Returns a layout with only this shard, which has every claim event of this release.
+  StoryLayout make_layout() const;
+
+  // Starts a load if necessary. Unless the table is usable, returns why not: kDataLoss if that needs an operator.
+  Result<void> require_table(bool is_change);
+  // Returns a number that changes whenever the table is discarded, with its pending takes.
+  uint64_t get_table_version() const { return table_version_; }
+  // Required after each request that may have reset ShardRecord::claims, or changed which losses are accepted.
+  void handle_loss_change();
+  // Raises `open_from`, removes ended claims and updates the lease clock. Call it about once a second.
+  void run_maintenance();
+  bool is_loading() const { return state_ == State::kLoading || state_ == State::kMigrating; }
+  size_t get_memory_bytes() const;
+
+  // Returns whether the story may have expired the events at `timestamp`, or may do so within `lead`.
+  bool may_have_expired(Timestamp timestamp, Duration lead = {}) const;
+  // Asks a coordinator for the cutoff and applies it. Yields the retention, which is Duration::max() for none, or
+  // nothing if no coordinator answers.
+  void refresh_cutoff(std::function<void(std::optional<Duration>)> callback);
+  // Returns a lower bound on the retention that needs no coordinator.
+  Duration get_min_retention() const { return get_record().min_retention.value_or(kMinRetention); }
+
+  // The remaining methods require that require_table has succeeded in this task.
+  ClaimTable& get_table() { return table_; }
+  const ClaimSummary& get_summary() const { return summary_; }
+  ClaimTime read_clocks();
+  // See ChangeClaimReply::lost_through.
+  Timestamp get_lost_through() const;
+  // Returns the claim's state if it is in memory. The pointer is valid until the next change.
+  const ClaimRecord* find_record(const std::string& claim_id);
+  // Takes the state of a claim without an entry.
+  void cache_record(const ClaimRecord& record);
+  // Returns why no event can be stored now: kQuotaExceeded, or kOverloaded for a transient cause.
+  Result<void> check_storage() const;
+
+  ClaimEventWriter& get_writer() { return writer_; }
+  // Allocates a stamp. See ClaimEventWriter.
+  ClaimTime allocate_stamp();
+  void store_event(const ClaimEvent& event, const std::string& operation_id, Timestamp stamp);
+  void store_checkpoint(ClaimRecord record);
+  // Repeats the oldest entry if its event is old, which bounds the next load.
+  void checkpoint_oldest_entry();
+
+ private:
+  enum class State : uint8_t {
+    kUnloaded,
+    kLoading,
+    kReadOnly,   // The table is that of a full load, but a loss forbids its migration.
+    kMigrating,  // The same, while its events are being stored.
+    kReady,
+  };
+
+  static constexpr size_t kCachedRecordCount = 256;
+
+  const ShardRecord& get_record() const { return *leader_.proposer.find_shard(shard_); }
+  // Returns the end of a loss that the shard's record has not accepted, or the epoch.
+  Timestamp find_unaccepted_loss() const;
+  // Returns whether a full load that starts now finds every event that will ever be readable.
+  bool can_start_migration() const;
+  void discard_table();
+  void start_load(bool is_full);
+  void continue_load();
+  void finish_load();
+  void continue_migration();
+  // Runs `step` after a delay, unless no call has needed the table lately.
+  void retry_step(const Error& error, void (ClaimStore::*step)());
+  void update_lease_clock();
+  void log_summary();
+
+  const ClaimLeader& leader_;
+  LeaseClock& lease_clock_;
+  const ShardId shard_;
+  const Task on_change_;
+  State state_ = State::kUnloaded;
+  uint64_t table_version_ = 0;
+  ClaimTable table_;
+  ClaimSummary summary_;
+  bool is_full_load_ = false;  // Until kReady, `summary_` is then not that of the shard's record.
+  bool may_migrate_ = false;   // can_start_migration held at the start of the full load.
+  MonotonicTime load_end_time_;
+  MonotonicTime required_time_;  // Of the last require_table call.
+  std::string delay_cause_;      // The last failure of the load or migration.
+  LruCache<std::string, ClaimRecord> cached_records_{kCachedRecordCount};
+  size_t insertion_count_ = 0;  // Of `cached_records_`.
+  ClaimEventWriter writer_{leader_, shard_};
+  std::unique_ptr<ClaimLoader> loader_;        // With kLoading.
+  std::unique_ptr<ClaimMigration> migration_;  // With kMigrating.
+  std::unique_ptr<Timer> retry_timer_;
+  CallbackScope load_scope_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::keeper
