@@ -12,10 +12,7 @@
 
 namespace storylog {
 
-struct ClaimSummary;
-namespace keeper {
-class ClaimTable;
-}  // namespace keeper
+struct ClaimRecord;
 
 // Only tests change the fields that neither list_settings nor ServerOptions sets.
 struct KeeperOptions {
@@ -34,8 +31,9 @@ struct KeeperOptions {
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
   Duration tombstone_retention = 1h;  // For this long, an ended and published shard names its successors.
+  bool accepts_claim_events = false;  // From writers, as in the releases before 0.5.0.
   // Receives each table that a leader has loaded from `open_from` on. It reflects the claim events below `end`.
-  std::function<void(const StoryDescriptor&, Timestamp end, const ClaimSummary&, const keeper::ClaimTable&)>
+  std::function<void(const StoryDescriptor&, Timestamp end, Timestamp cutoff, std::vector<ClaimRecord>)>
       claim_load_observer;
 
   std::vector<Setting> list_settings() {

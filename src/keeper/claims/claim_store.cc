@@ -92,7 +92,7 @@ void ClaimStore::start_load(bool is_full) {
   is_full_load_ = is_full;
   if (!is_full && !summary_.open_from) {
     state_ = State::kReady;
-    return;
+    return report_load();
   }
   if (is_full) summary_ = {.expired_through = summary_.expired_through, .is_lease_clock_stopped = true};
   state_ = State::kLoading;
@@ -136,20 +136,16 @@ void ClaimStore::finish_load() {
   delay_cause_.clear();
   if (!is_full_load_ && claims.lost_through > summary_.lost_through) return start_load(/*is_full=*/true);
   claims.table.remove_ended_claims(summary_.expired_through);
-  const KeeperContext& keeper = leader_.partition.keeper;
-  const Timestamp now = leader_.partition.log.advance_clock();
   if (is_full_load_) {
-    restart_leases(claims, now);
+    restart_leases(claims, leader_.partition.log.advance_clock());
     summary_.has_unleased_claims = claims.has_unleased_claims;
     summary_.lost_through = claims.lost_through;
-  } else if (keeper.options.claim_load_observer) {
-    keeper.options.claim_load_observer(get_record().story, std::max(now, get_record().min_stamp), summary_,
-                                       claims.table);
   }
   table_ = std::move(claims.table);
-  load_end_time_ = keeper.node.runtime.get_monotonic_time();
+  load_end_time_ = leader_.partition.keeper.node.runtime.get_monotonic_time();
   if (!is_full_load_) {
     state_ = State::kReady;
+    report_load();
   } else if (!may_migrate_ || !can_start_migration() || claims.lost_through > get_record().accepted_loss_through) {
     state_ = State::kReadOnly;
   } else {
@@ -164,6 +160,19 @@ void ClaimStore::finish_load() {
   }
   update_lease_clock();
   on_change_();
+}
+
+// A deposed leader may have read its successor's events, but it commits nothing.
+void ClaimStore::report_load() {
+  const auto& observer = leader_.partition.keeper.options.claim_load_observer;
+  if (!observer) return;
+  std::vector<ClaimRecord> records;
+  for (const auto& [claim_id, entry] : table_.get_entries()) records.push_back(entry.record);
+  const Timestamp end = std::max(leader_.partition.log.advance_clock() + 1ns, get_record().min_stamp);
+  leader_.proposer.wait_for_commit(
+      [&observer, end, records, story = get_record().story, cutoff = summary_.expired_through](bool is_committed) {
+        if (is_committed) observer(story, end, cutoff, records);
+      });
 }
 
 void ClaimStore::continue_migration() {

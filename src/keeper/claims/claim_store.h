@@ -90,6 +90,7 @@ class ClaimStore {
   void start_load(bool is_full);
   void continue_load();
   void finish_load();
+  void report_load();
   void continue_migration();
   // Runs `step` after a delay, unless no call has needed the table lately.
   void retry_step(const Error& error, void (ClaimStore::*step)());

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "client/session.h"
+#include "simulation/harness/claim_load_checker.h"
 #include "simulation/harness/history.h"
 #include "simulation/harness/scenario.h"
 #include "simulator/simulator.h"
@@ -13,6 +14,7 @@ namespace storylog::simulation {
 // What all clients of a simulation share.
 struct WorkloadState {
   History history;
+  ClaimLoadChecker claim_loads;
   std::vector<std::string> payloads;    // Of `history.appends`, for retries.
   std::set<std::string> removed_nodes;  // The operator has started to remove them.
   std::set<std::string> finished_leases;

@@ -100,6 +100,7 @@ void SimulatedCluster::start_process(Host& host) {
   options.name = host.get_name();
   options.boot_id = fmt::format("{}/{}", host.machine_name, host.boot_count);
   if (scenario_.has_machine_labels) options.machine = host.machine_name;
+  options.keeper.claim_load_observer = std::bind_front(&ClaimLoadChecker::record_load, &workload_.claim_loads);
   options.listen_address = make_address(host.get_name());
   const auto open_archive = [this](ClusterId) {
     return scenario_.has_archive ? &simulator_.get_object_store() : nullptr;

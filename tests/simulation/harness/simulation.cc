@@ -92,7 +92,9 @@ Result<void> Simulation::run_final_phase() {
   if (Result<void> moved = wait_for_lowest_tier(); !moved) return moved;
   Result<void> replayed = replay_all_stories({.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
   workload_.history.has_final_replay = replayed.has_value();
-  return replayed;
+  if (!replayed) return replayed;
+  return workload_.claim_loads.check_loads(simulator_, cluster_.get_host("client-0").client->context.session,
+                                           workload_.history);
 }
 
 SimulationReport Simulation::make_report(const Result<void>& recovered) {
