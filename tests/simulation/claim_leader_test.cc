@@ -1,4 +1,5 @@
 // The keepers' side of claims: retries, loads, the lease clock, conditions and pools.
+#include "schema/keeper_control_messages.h"
 #include "simulation/claim_leader_fixture.h"
 #include "simulation/harness/cluster_operator.h"
 
@@ -19,6 +20,14 @@ struct ClaimLeaderTest : ClaimLeaderFixture {
       simulator.run_for(100ms);
     }
     return simulator.get_time() - start;
+  }
+
+  void lose_merged_files() {
+    for (const char* name : {"merger-0", "merger-1"}) {
+      cluster.get_host(name).machine.cut_power();
+      cluster.get_host(name).machine.get_disk().wipe();
+    }
+    simulator.run_for(10s);
   }
 
   // Starts a take whose condition waits for the story's window.
@@ -151,6 +160,18 @@ TEST_F(ClaimLeaderTest, LeasePausesWithoutALeader) {
   EXPECT_LT(measure_takeover(), 12s);
 }
 
+TEST_F(ClaimLeaderTest, LeasePausesWhileTheLogDoesNotCommit) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 10s}), HasVerdict(kApplied));
+  // Without the metadata store, the leader keeps its epoch.
+  simulator.get_metadata().get_faults().is_stalled = true;
+  for (const NodeEndpoint& follower : std::span(get_route().keepers).subspan(1))
+    simulator.get_network().cut_link(get_route().keepers.front().name, follower.name);
+  simulator.run_for(35s);
+  simulator.get_network().heal_all();
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+}
+
 TEST_F(ClaimLeaderTest, LeasePausesWithoutACoordinator) {
   create_story();
   ASSERT_THAT(run_call({.lease = 10s}), HasVerdict(kApplied));
@@ -267,11 +288,7 @@ TEST_F(ClaimLeaderTest, LossOfTheTakesAllowsListingsButNoChangeUntilItIsAccepted
   for (const char* claim_id : {"lost", "job"})
     ASSERT_THAT(run_call({.claim_id = claim_id, .lease = 1s}), HasVerdict(kApplied));
   simulator.run_for(5s);  // The keepers trim the takes, and the renewal comes too early for a checkpoint.
-  for (const char* name : {"merger-0", "merger-1"}) {
-    cluster.get_host(name).machine.cut_power();
-    cluster.get_host(name).machine.get_disk().wipe();
-  }
-  simulator.run_for(10s);
+  lose_merged_files();
   ASSERT_THAT(run_call({.action = kRenew, .lease = 1h}), HasVerdict(kApplied));
   kill_leader();
   EXPECT_THAT(run_call({.claim_id = "lost", .owner = "second"}), HasClaimError(ErrorCode::kDataLoss));
@@ -283,6 +300,24 @@ TEST_F(ClaimLeaderTest, LossOfTheTakesAllowsListingsButNoChangeUntilItIsAccepted
   EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
   EXPECT_GT(run_call({.claim_id = "lost", .owner = "second"}).claim.value().record.generation, 1'000'000);
   EXPECT_THAT(run_call({.action = kFinish, .claim_id = "lost"}), HasClaimError(ErrorCode::kLeaseLost));
+}
+
+TEST_F(ClaimLeaderTest, AcceptanceDoesNotApplyToSegmentsThatAreLostBeforeTheLoad) {
+  create_story();
+  for (const bool needs_full_load : {false, true}) {
+    const ChangeClaimRequest take{.claim_id = needs_full_load ? "full" : "partial", .lease = 1h};
+    ASSERT_THAT(run_call(take), HasVerdict(kApplied));
+    simulator.run_for(5s);
+    const AcceptShardLossRequest acceptance{get_shard().partition, get_shard().id, {}, needs_full_load};
+    ASSERT_TRUE(wait_for_result<ControlReply>(
+        [&](auto callback) { session.call_leader(acceptance.partition, acceptance, 10s, callback); }));
+    lose_merged_files();
+    kill_leader();
+    EXPECT_THAT(run_call({.action = kRenew, .claim_id = take.claim_id}), HasClaimError(ErrorCode::kDataLoss));
+    EXPECT_THAT(run_call({.claim_id = "new"}), HasClaimError(ErrorCode::kDataLoss));
+    call_coordinator(AcceptStoryLossRequest{kPath});
+  }
+  EXPECT_THAT(run_call({.claim_id = "new"}), HasVerdict(kApplied));
 }
 
 TEST_F(ClaimLeaderTest, LeaseRestartsAfterTheLossOfItsRenewals) {

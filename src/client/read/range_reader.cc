@@ -62,6 +62,9 @@ class RangeReader::Implementation {
 
   void set_layout(StoryLayout layout) { specification_.pinned_layout = std::move(layout); }
   void limit_batch_size(uint32_t max_bytes) { specification_.parameters.max_batch_bytes = max_bytes; }
+  void set_unreadable_range_observer(Task observer) {
+    specification_.parameters.unreadable_range_observer = std::move(observer);
+  }
   void set_loss_time_observer(std::function<void(Timestamp)> observer) {
     specification_.parameters.loss_time_observer = std::move(observer);
   }
@@ -242,6 +245,10 @@ RangeReader::~RangeReader() = default;
 void RangeReader::set_layout(StoryLayout layout) { implementation_->set_layout(std::move(layout)); }
 
 void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_batch_size(max_bytes); }
+
+void RangeReader::set_unreadable_range_observer(Task observer) {
+  implementation_->set_unreadable_range_observer(std::move(observer));
+}
 
 void RangeReader::set_loss_time_observer(std::function<void(Timestamp)> observer) {
   implementation_->set_loss_time_observer(std::move(observer));

@@ -28,6 +28,8 @@ class RangeReader {
   void set_layout(StoryLayout layout);
   // Ends each batch after `max_bytes`, if `page_bytes` is higher. Must precede read_batch.
   void limit_batch_size(uint32_t max_bytes);
+  // With `skip_lost`, runs `observer` for each skipped range whose loss no catalog records. Must precede read_batch.
+  void set_unreadable_range_observer(Task observer);
   // With `skip_lost`, passes each ReadShardReply::last_loss_at to `observer`. Must precede read_batch.
   void set_loss_time_observer(std::function<void(Timestamp)> observer);
   // Passes each ReadShardReply::ids_expired_through to `observer`. Must precede read_batch.

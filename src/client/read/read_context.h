@@ -57,6 +57,7 @@ struct ReadParameters {
   bool starts_at_retained_times = false;  // Each story starts at its own oldest retained time.
   bool ends_at_now = false;               // Or at `start`, if that is later.
   TimeSet unselected_times;               // Mergers apply `selection` only between its ranges, to each gap separately.
+  Task unreadable_range_observer;         // See RangeReader::set_unreadable_range_observer. May be empty.
   std::function<void(Timestamp)> loss_time_observer;  // See RangeReader::set_loss_time_observer. May be empty.
   std::function<void(Timestamp)> id_expiry_observer;  // See RangeReader::set_id_expiry_observer. May be empty.
   std::shared_ptr<DefaultStart> follow_start;         // Shared by the scans of a follow before and after a restore.

@@ -20,6 +20,7 @@ void ClaimLoader::load_claims(Timestamp start, std::optional<StoryLayout> layout
                         .skip_lost = true};
   reader_ = std::make_unique<RangeReader>(session_, story_, std::move(options));
   if (layout) reader_->set_layout(std::move(*layout));
+  reader_->set_unreadable_range_observer([this] { claims_.has_unreadable_range = true; });
   read_next_batch();
 }
 

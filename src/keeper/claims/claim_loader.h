@@ -12,8 +12,9 @@ namespace storylog::keeper {
 struct LoadedClaims {
   ClaimTable table;
   bool has_unleased_claims = false;
-  Timestamp lost_through;    // The end of the last lost range that was read across, or the epoch.
-  Timestamp last_legacy_at;  // The stamp of the newest event of a release before 0.5.0, or the epoch.
+  Timestamp lost_through;             // The end of the last lost range that was read across, or the epoch.
+  bool has_unreadable_range = false;  // One of those ranges is a segment that no operator has given up.
+  Timestamp last_legacy_at;           // The stamp of the newest event of a release before 0.5.0, or the epoch.
 };
 
 // Builds a story's table by replaying its claim events up to now. No claim event may be proposed meanwhile.

@@ -49,6 +49,15 @@ bool ClaimStore::can_start_migration() const {
           has_publication_wait_ended(record, leader_.partition.state.get_clock()));
 }
 
+// An acceptance also covers the times of segments that are lost later. It has removed the summary if it concerned a
+// range that the shard does not know.
+bool ClaimStore::is_loss_accepted(const LoadedClaims& claims) const {
+  const ShardRecord& record = get_record();
+  const bool is_known =
+      !record.claims || claims.lost_through <= std::max(record.lost_through, record.claims->lost_through);
+  return is_known && !claims.has_unreadable_range && claims.lost_through <= record.accepted_loss_through;
+}
+
 Result<void> ClaimStore::require_table(bool is_change) {
   required_time_ = leader_.partition.keeper.node.runtime.get_monotonic_time();
   if (state_ == State::kReadOnly && can_start_migration() &&
@@ -60,7 +69,7 @@ Result<void> ClaimStore::require_table(bool is_change) {
   const ShardRecord& record = get_record();
   if (is_change) {
     Timestamp lost_through = find_unaccepted_loss();
-    if (state_ == State::kReadOnly && summary_.lost_through > record.accepted_loss_through)
+    if (state_ == State::kReadOnly && has_unaccepted_range_)
       lost_through = std::max(lost_through, summary_.lost_through);
     if (lost_through != Timestamp()) return make_unaccepted_loss_error(record.story.path, lost_through);
   }
@@ -134,7 +143,8 @@ void ClaimStore::finish_load() {
   STORYLOG_CHECK(state_ == State::kLoading);
   LoadedClaims claims = std::exchange(loader_, nullptr)->take_claims();
   delay_cause_.clear();
-  if (!is_full_load_ && claims.lost_through > summary_.lost_through) return start_load(/*is_full=*/true);
+  const bool has_new_loss = claims.has_unreadable_range || claims.lost_through > summary_.lost_through;
+  if (!is_full_load_ && has_new_loss) return start_load(/*is_full=*/true);
   claims.table.remove_ended_claims(summary_.expired_through);
   if (is_full_load_) {
     restart_leases(claims, leader_.partition.log.advance_clock());
@@ -143,10 +153,11 @@ void ClaimStore::finish_load() {
   }
   table_ = std::move(claims.table);
   load_end_time_ = leader_.partition.keeper.node.runtime.get_monotonic_time();
+  has_unaccepted_range_ = is_full_load_ && !is_loss_accepted(claims);
   if (!is_full_load_) {
     state_ = State::kReady;
     report_load();
-  } else if (!may_migrate_ || !can_start_migration() || claims.lost_through > get_record().accepted_loss_through) {
+  } else if (!may_migrate_ || !can_start_migration() || has_unaccepted_range_) {
     state_ = State::kReadOnly;
   } else {
     state_ = State::kMigrating;

@@ -86,6 +86,7 @@ class ClaimStore {
   Timestamp find_unaccepted_loss() const;
   // Returns whether a full load that starts now finds every event that will ever be readable.
   bool can_start_migration() const;
+  bool is_loss_accepted(const LoadedClaims& claims) const;
   void discard_table();
   void start_load(bool is_full);
   void continue_load();
@@ -105,8 +106,9 @@ class ClaimStore {
   uint64_t table_version_ = 0;
   ClaimTable table_;
   ClaimSummary summary_;
-  bool is_full_load_ = false;  // Until kReady, `summary_` is then not that of the shard's record.
-  bool may_migrate_ = false;   // can_start_migration held at the start of the full load.
+  bool is_full_load_ = false;          // Until kReady, `summary_` is then not that of the shard's record.
+  bool may_migrate_ = false;           // can_start_migration held at the start of the full load.
+  bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
   MonotonicTime load_end_time_;
   MonotonicTime required_time_;  // Of the last require_table call.
   std::string delay_cause_;      // The last failure of the load or migration.

@@ -116,6 +116,7 @@ void TierSource::handle_call_failure(const Error& error) {
     range = {story.path, std::max(range.start, story.created_at), range.end};
     if (!story_.skips_lost || !TimeRange{range.start, range.end}.contains(buffer_.get_fetch_position().timestamp))
       continue;
+    if (const Task& observer = context_.get_parameters().unreadable_range_observer) observer();
     context_.report_lost_range(story.path, {range.start, range.end});
     buffer_.record_progress({std::min(range.end, buffer_.get_end())}, range.end);
     return end_request();
