@@ -226,7 +226,9 @@ void ClaimStore::run_maintenance() {
     log_summary();
   }
   update_lease_clock();
-  if (oldest != nullptr && may_have_expired(table_.get_min_updated_at())) refresh_cutoff([](auto /*retention*/) {});
+  if (oldest == nullptr) return;
+  get_shard().ids->get_published_ids(shard_).keep_filters();  // So that a finish needs no merger.
+  if (may_have_expired(table_.get_min_updated_at())) refresh_cutoff([](auto /*retention*/) {});
 }
 
 size_t ClaimStore::get_memory_bytes() const {
