@@ -135,6 +135,13 @@ std::optional<PayloadMembers> decode_members(std::string_view object) {
   if (!scanned || !validate_claim_owner(members.record.owner) || members.record.lease > kMaxClaimLease ||
       members.lease_delay > kMaxClaimLease)
     return std::nullopt;
+  // Any writer could store such an event before release 0.5.0, and the leader repeats these members in its own.
+  ClaimRecord& record = members.record;
+  for (const std::string& text :
+       {record.id, record.pool, record.result_id, members.run_id.value_or(""), members.payload_id.value_or("")}) {
+    if (!validate_text_field("member", text)) return std::nullopt;
+  }
+  if (!validate_text_field("nonce", record.nonce)) record.nonce.clear();
   return members;
 }
 
@@ -237,8 +244,7 @@ std::optional<ClaimEvent> decode_claim_event(const Event& event) {
   ClaimEvent decoded{members->type, std::move(members->record), std::move(members->payload)};
   ClaimRecord& record = decoded.record;
   record.run_id = members->run_id.value_or(std::string(event.run_id));
-  if (event.kind != get_claim_event_kind(decoded.type) || !validate_event({kUnstamped, record.id, {}, record.run_id}))
-    return std::nullopt;
+  if (event.kind != get_claim_event_kind(decoded.type) || record.id.empty()) return std::nullopt;
   record.phase = members->phase.value_or(get_implied_phase(decoded.type));
   record.taken_at = members->taken_at.value_or(event.timestamp);
   record.updated_at = members->updated_at.value_or(event.timestamp);

@@ -3,6 +3,7 @@
 #include "fuzz/event_generation.h"
 #include "schema/admin_messages.h"
 #include "schema/append_messages.h"
+#include "schema/claim_messages.h"
 #include "schema/coordinator_messages.h"
 #include "schema/follow_messages.h"
 #include "schema/merger_messages.h"
@@ -42,7 +43,11 @@ class ArbitraryRequestTest : public simulation::TierCluster, public testing::Wit
 
   template <typename Request>
   void send_request(NodeRole role, const std::string& attachment = "") {
-    const auto request = generator_.draw_value<Request>();
+    send_request(generator_.draw_value<Request>(), role, attachment);
+  }
+
+  template <typename Request>
+  void send_request(const Request& request, NodeRole role, const std::string& attachment = "") {
     for (const simulation::Host& host : cluster_->get_hosts()) {
       if (host.role != role) continue;
       session_->get_rpc_client().call(
@@ -94,6 +99,35 @@ TEST_P(ArbitraryRequestTest, WriteRequestsDoNoHarmToOtherStories) {
     send_request<ReshardStoryRequest>(NodeRole::kCoordinator);
     send_request<SetRetentionRequest>(NodeRole::kCoordinator);
     simulator_.run_for(40ms);
+  }
+  EXPECT_GT(reply_count_, kRoundCount);
+}
+
+TEST_P(ArbitraryRequestTest, ClaimRequestsDoNoHarmToOtherStories) {
+  const ResolveStoryRequest resolution{.path = "project/other", .creates_if_missing = true};
+  const StoryLayout layout =
+      *wait_for_result<StoryLayout>([&](auto callback) { session_->resolve_story(resolution, 1min, callback); });
+  select_story(layout);
+  generator_.add_example(layout.routes.front().epoch);
+  for (int round = 0; round < 10 * kRoundCount; ++round) {
+    // Few wholly arbitrary requests are valid, so a valid one gets one arbitrary field.
+    ChangeClaimRequest request{.partition = layout.shards.front().partition,
+                               .shard = layout.shards.front().id,
+                               .epoch = layout.routes.front().epoch,
+                               .nonce = std::to_string(round),
+                               .deadline = simulator_.get_time() + 100ms,
+                               .action = static_cast<ClaimAction>(round % 4),
+                               .claim_id = std::to_string(round / 7),
+                               .owner = "agent",
+                               .generation = 1};
+    const uint32_t changed_number = 1 + round % std::size(ChangeClaimRequest::kFieldNumbers);
+    serialization::visit_fields(request, [&]<typename Field>(uint32_t number, const char* /*name*/, Field& field) {
+      if (number == changed_number) field = generator_.draw_value<Field>();
+    });
+    send_request(request, NodeRole::kKeeper);
+    send_request<ChangeClaimRequest>(NodeRole::kKeeper);
+    send_request<ListClaimsRequest>(NodeRole::kKeeper);
+    simulator_.run_for(5ms);
   }
   EXPECT_GT(reply_count_, kRoundCount);
 }

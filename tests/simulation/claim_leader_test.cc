@@ -1,5 +1,6 @@
 // The keepers' side of claims: retries, loads, the lease clock, conditions and pools.
-#include "schema/keeper_control_messages.h"
+#include "runtime/periodic_timer.h"
+#include "schema/keeper_peer_messages.h"
 #include "simulation/claim_leader_fixture.h"
 #include "simulation/harness/cluster_operator.h"
 
@@ -180,6 +181,42 @@ TEST_F(ClaimLeaderTest, LeasePausesWithoutACoordinator) {
   EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
   simulator.get_network().heal_all();
   EXPECT_LT(measure_takeover(), 12s);
+}
+
+TEST_F(ClaimLeaderTest, LeasePausesDuringBackPressure) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 10s}), HasVerdict(kApplied));
+  {
+    const BackPressureNotice notice{get_shard().partition, "the disk is full", kPath};
+    const PeriodicTimer timer(session.get_runtime(), 100ms,
+                              [&] { session.get_rpc_client().notify(get_route().keepers.front().address, notice); });
+    simulator.run_for(1s);
+    EXPECT_THAT(run_call({.action = kRenew}, 35s), HasClaimError(ErrorCode::kOverloaded));
+  }
+  simulator.run_for(1s);
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  EXPECT_LT(measure_takeover(), 10s);
+}
+
+TEST_F(ClaimLeaderTest, RenewalsOfManyClaimsResumeWithinASecondOfAFailoverOrASplit) {
+  constexpr int kClaimCount = 6000;
+  create_story();
+  int applied_count = 0;
+  for (int index = 0; index < 5 * kClaimCount; ++index, simulator.run_for(1667us)) {
+    const ChangeClaimRequest request{
+        .action = index < kClaimCount ? kTake : kRenew, .claim_id = std::to_string(index % kClaimCount), .lease = 30s};
+    start_attempt(complete_request(request),
+                  [&](const Result<ChangeClaimReply>& reply) { applied_count += reply->verdict == kApplied ? 1 : 0; });
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return applied_count == 5 * kClaimCount; }));
+  for (const bool is_split : {false, true}) {
+    const Timestamp start = simulator.get_time();
+    is_split ? reshard_story(2) : kill_leader();
+    EXPECT_THAT(run_call({.action = kRenew, .claim_id = "0"}), HasVerdict(kApplied));
+    EXPECT_LT(simulator.get_time() - start, 1s);
+    EXPECT_THAT(list_claims({.states = {ClaimState::kExpired}}).claims, testing::IsEmpty());
+    simulator.run_for(5s);
+  }
 }
 
 TEST_F(ClaimLeaderTest, LeasePausesWhileTheLoadLacksAMerger) {

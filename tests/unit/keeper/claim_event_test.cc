@@ -122,6 +122,12 @@ TEST(ClaimEventTest, ReadsTheStateBeforeALegacyConditionalTake) {
                                                        .lease_start = kStamp - 5s}));
 }
 
+TEST(ClaimEventTest, YieldsNoMemberThatAnEventCannotHold) {
+  const std::string text(1000, 'x');
+  EXPECT_FALSE(decode_payload("job", fmt::format(R"({{"owner":"agent","nonce":"0","run_id":"{}"}})", text)));
+  EXPECT_EQ(decode_payload("job", fmt::format(R"({{"owner":"agent","nonce":"{}"}})", text)).value().record.nonce, "");
+}
+
 TEST(ClaimEventTest, IgnoresOtherEvents) {
   EXPECT_FALSE(decode_payload("job", R"({"owner":"agent","nonce":"0"})", "probe"));
   EXPECT_FALSE(decode_payload("job", R"({"owner":"agent","nonce":"0"})", kClaimRenewalKind));
