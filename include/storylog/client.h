@@ -72,6 +72,7 @@ struct FailedEvent {
   std::string kind;
   std::string run_id;
   std::optional<Timestamp> timestamp;
+  std::optional<Timestamp> id_horizon;  // Set if an attempt may have stored the event. See NewEvent.
 };
 
 // The code is kOutcomeUnknown if that of any event is, and otherwise that of the first event.
@@ -117,7 +118,8 @@ class Writer {
   // Buffers `event`, first blocking while the buffer is full. Only `callback` learns of a failure.
   void append(const NewEvent& event, AppendCallback callback) const;
   // Buffers failed events again, in order and with their operation ids, without blocking. An error lists those that
-  // it did not buffer, after any others that have failed.
+  // it did not buffer, after any others that have failed. An event that may have been stored and has expired since
+  // fails with kExpired, and the later ones continue.
   FlushResult resend(const std::vector<FailedEvent>& events) const;
 
   // Waits for the results of all events that were buffered before the call.

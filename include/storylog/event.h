@@ -24,6 +24,9 @@ struct NewEvent {
   std::string_view run_id;
   std::optional<std::string_view> operation_id;  // Generated if absent.
   std::optional<Timestamp> timestamp;            // Assigned by the keeper if absent.
+  // For a retry: no earlier call has stored the event below this time. If the story has dropped ids above it, the
+  // append fails with kExpired unless it is a duplicate. If absent, it follows from a generated `operation_id`.
+  std::optional<Timestamp> id_horizon;
 };
 
 // Confirms that an event is fsynced on two machines.
@@ -33,7 +36,8 @@ struct Acknowledgement {
   bool duplicate = false;  // The id was already stored, possibly by an earlier attempt of the same call.
 };
 
-// Every code except kOutcomeUnknown guarantees that the call added no event and never will.
+// Every code except kOutcomeUnknown guarantees that the call added no event and never will. After kExpired, an earlier
+// attempt may have stored an event that has expired since.
 struct AppendError : Error {
   std::string operation_id;
   std::optional<Timestamp> timestamp;  // Of the original event, if one with different content has the id.

@@ -103,7 +103,8 @@ py::object convert_error(const WriterError& error) {
   py::list events;
   for (const FailedEvent& event : error.failed_events) {
     events.append(event_class(convert_error(event.error), py::bytes(event.payload), convert_optional_text(event.kind),
-                              convert_optional_text(event.run_id), convert_optional_timestamp(event.timestamp)));
+                              convert_optional_text(event.run_id), convert_optional_timestamp(event.timestamp),
+                              convert_optional_timestamp(event.id_horizon)));
   }
   py::object exception = convert_error(static_cast<const Error&>(error));
   exception.attr("failed_events") = events;

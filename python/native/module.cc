@@ -77,9 +77,11 @@ void bind_completion_queue(py::module_& module) {
       .def("take_completions", &CompletionQueue::take_entries);
 }
 
-void resend_events(const Writer& writer, const std::vector<std::tuple<EventFields, std::string, bool>>& failures) {
+using FailureFields = std::tuple<EventFields, std::string, bool, std::optional<int64_t>>;
+
+void resend_events(const Writer& writer, const std::vector<FailureFields>& failures) {
   std::vector<FailedEvent> events;
-  for (const auto& [fields, message, is_outcome_unknown] : failures) {
+  for (const auto& [fields, message, is_outcome_unknown, id_horizon_ns] : failures) {
     const NewEvent event = make_event(fields);
     const Error error{is_outcome_unknown ? ErrorCode::kOutcomeUnknown : ErrorCode::kUnavailable, message};
     events.push_back({{error, std::string(event.operation_id.value_or(""))},
@@ -87,6 +89,7 @@ void resend_events(const Writer& writer, const std::vector<std::tuple<EventField
                       std::string(event.kind),
                       std::string(event.run_id),
                       event.timestamp});
+    if (id_horizon_ns) events.back().id_horizon = Timestamp(Duration(*id_horizon_ns));
   }
   raise_on_error(writer.resend(events));
 }

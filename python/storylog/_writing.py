@@ -48,6 +48,7 @@ def resend_events(writer: _native.Writer, failed_events: Iterable[FailedEvent]) 
                 convert_event(event.payload, event.kind, event.run_id, event.operation_id, event.timestamp),
                 str(event.error),
                 isinstance(event.error, OutcomeUnknownError),
+                event.id_horizon,
             )
             for event in failed_events
         ]

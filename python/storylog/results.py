@@ -30,6 +30,8 @@ class FailedEvent:
     kind: str | None
     run_id: str | None
     timestamp: int | None
+    id_horizon: int | None = None
+    """Set if an attempt may have stored the event: the lowest timestamp that it can have. `resend` needs it."""
 
     @property
     def operation_id(self) -> str | None:

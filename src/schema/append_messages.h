@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -34,6 +35,8 @@ enum class AppendStatus : uint8_t {
   // After these two, the request counts as rejected for those that are pipelined behind it.
   kRefused = 9,    // With AppendReply::refusal.
   kDeferred = 10,  // With AppendReply::deferral. The event must be sent again.
+  kIdExpired =
+      11,  // See AppendRequest::retry_horizons. Excludes every other attempt that has not stored the event yet.
 };
 
 // The outcome of `count` consecutive events. The timestamp of event i of the group is `timestamp` + i nanoseconds:
@@ -63,7 +66,8 @@ struct AppendReply {
   // With outcomes. If not zero, an asynchronous writer should send only at its multiples in cluster time.
   Duration tick{};
   std::string dictionary;  // If not empty, a zstd dictionary for the writer's next requests to this leader.
-  // The causes of the last three statuses. One that applies to all events is sent as an error or as `rejection`.
+  // The causes of kClaimRefused, kRefused and kDeferred. One that applies to all events is sent as an error or as
+  // `rejection`.
   std::optional<Error> claim_refusal;
   std::optional<Error> refusal;
   std::optional<Rejection> deferral;
@@ -124,13 +128,16 @@ struct AppendRequest {
   // From ChangeClaimReply. If set, the new events are deferred with kStampBoundReached unless all their stamps are
   // below it, and a supplied timestamp is an error. Duplicates and a passed `deadline` are reported as without it.
   std::optional<Timestamp> stamp_bound;
+  // By event index: the lowest time at which an earlier call may have stored the event. If the story has dropped ids
+  // above it, the event is either a duplicate or gets kIdExpired.
+  std::map<uint32_t, Timestamp> retry_horizons;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
                   (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (41, required_retention),
                   (42, required_intact_from), (45, checked_change_count), (50, claim_refusal),
-                  (60, waits_for_reopening), (100, stamp_bound))
+                  (60, waits_for_reopening), (80, retry_horizons), (100, stamp_bound))
 };
 
 }  // namespace storylog

@@ -58,7 +58,7 @@ struct ExpiringIdTest : testing::Test {
     const AppendResult result = append_event({.operation_id = operation_id}, 1200ms, [&] {
       StoryWriter other_writer(other_session, kStory, {});
       std::optional<AppendResult> reuse;
-      other_writer.append_event({.kind = "other", .operation_id = operation_id},
+      other_writer.append_event({.kind = "other", .operation_id = operation_id, .id_horizon = client::kNoIdHorizon},
                                 [&](AppendResult appended) { reuse = std::move(appended); });
       simulator.run_until([&] { return reuse.has_value(); });
       EXPECT_TRUE(reuse.value());
@@ -97,6 +97,78 @@ TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAReusedChosenId) {
 
 TEST_F(ExpiringIdTest, RetryDoesNotConflictWithAReusedGeneratedId) {
   expect_no_conflict_after_reuse(format_generated_id({session.estimate_cluster_time(), WriterId{1}}), [] {});
+}
+
+// The first attempt's reply is lost, and its call times out. Another id is then reused, which raises the id floor.
+struct ResentIdTest : ExpiringIdTest {
+  AppendResult call_append(const NewEvent& event) {
+    std::optional<AppendResult> result;
+    resending_writer.append_event(event, [&](AppendResult appended) { result = std::move(appended); });
+    simulator.run_until([&] { return result.has_value(); });
+    return result.value();
+  }
+
+  // Returns the horizon of the failed event.
+  Timestamp lose_reply(std::string_view operation_id) {
+    EXPECT_TRUE(call_append({}));
+    SimulatedNetwork& network = simulator.get_network();
+    resending_writer.append_valid_event(
+        {kUnstamped, operation_id}, client::kNoIdHorizon, session.get_runtime().get_monotonic_time() + 100ms,
+        [](const AppendResult&) {}, true, std::nullopt);
+    for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) network.cut_link(keeper, "writer");
+    simulator.run_until([&] { return retry_horizon.has_value(); });
+    network.heal_all();
+    return retry_horizon.value();
+  }
+
+  void raise_id_floor() {
+    EXPECT_TRUE(call_append({.operation_id = "probe"}));
+    simulator.run_for(20s);
+    EXPECT_TRUE(call_append({.kind = "other", .operation_id = "probe"}));
+  }
+
+  std::optional<Timestamp> retry_horizon;
+  StoryWriter resending_writer{
+      session, kStory, {.on_failure = [this](const EventView&, const AppendError&, Timestamp horizon) {
+        retry_horizon = horizon;
+      }}};
+};
+
+TEST_F(ResentIdTest, ResendWithinTheRetentionIsADuplicate) {
+  const AppendResult result = call_append({.operation_id = "chosen", .id_horizon = lose_reply("chosen")});
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(result->duplicate);
+}
+
+TEST_F(ResentIdTest, ResendOfADroppedIdIsExpired) {
+  const Timestamp horizon = lose_reply("chosen");
+  raise_id_floor();
+  const AppendResult result = call_append({.operation_id = "chosen", .id_horizon = horizon});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+}
+
+TEST_F(ResentIdTest, DroppedGeneratedIdIsExpired) {
+  const std::string operation_id = call_append({})->operation_id;
+  raise_id_floor();
+  const AppendResult result = call_append({.operation_id = operation_id});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+}
+
+TEST_F(ResentIdTest, OneRequestHasExpiredDuplicateAndNewEvents) {
+  raise_id_floor();
+  ASSERT_TRUE(call_append({.operation_id = "retained"}));
+  std::vector<AppendResult> results;
+  for (const NewEvent& event :
+       {NewEvent{.operation_id = "unknown", .id_horizon = Timestamp()},
+        NewEvent{.operation_id = "retained", .id_horizon = Timestamp()}, NewEvent{.operation_id = "new"}})
+    resending_writer.append_event(event, [&](AppendResult result) { results.push_back(std::move(result)); });
+  simulator.run_until([&] { return results.size() == 3; });
+  ASSERT_TRUE(!results[0] && results[1] && results[2]);
+  EXPECT_EQ(results[0].error().code, ErrorCode::kExpired);
+  EXPECT_TRUE(results[1]->duplicate);
+  EXPECT_FALSE(results[2]->duplicate);
 }
 
 // The ids have different routing hashes, so that some of them move to another partition.

@@ -22,7 +22,7 @@ def read_payloads(cluster):
 def test_a_released_spool_is_sent_whole(cluster, spool):
     assert cluster.run_client_command("spool", "flush", "--directory", spool).record["stored_count"] == len(PAYLOADS)
     assert read_payloads(cluster) == PAYLOADS
-    assert not list(spool.iterdir())
+    assert {path.suffix for path in spool.iterdir()} == {".done"}
 
 
 def test_a_released_spool_with_damaged_story_paths_is_sent_whole(cluster, spool):

@@ -33,7 +33,8 @@ void BacklogSender::acquire_log() {
   SpoolLog& log = *logs_.front();
   const Result<SpoolLog::Acquisition> acquisition = log.try_acquire();
   if (!acquisition) {
-    if (!is_retryable(acquisition.error().code)) return finish_log(acquisition.error());
+    const ErrorCode code = acquisition.error().code;
+    if (code == ErrorCode::kOutcomeUnknown || !is_retryable(code)) return finish_log(acquisition.error());
     step_timer_->start(kRetryDelay, [this] { acquire_log(); });
     return handle_retry(acquisition.error());
   }

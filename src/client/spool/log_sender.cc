@@ -23,18 +23,27 @@ LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, T
       observer_(observer),
       on_story_change_(std::move(on_story_change)),
       read_offset_(log.get_sent_offset()),
+      retry_range_(log.get_attempted_range()),
       deadline_group_(kAttemptTimeout),
       retry_timer_(session.get_runtime().create_timer()) {}
 
+uint64_t LogSender::get_send_limit() const {
+  for (const uint64_t offset : {retry_range_.end_offset, log_.get_attempt_limit()}) {
+    if (offset > log_.get_sent_offset()) return offset;
+  }
+  return kNoAttemptLimit;
+}
+
 void LogSender::send_events() {
   if (retry_timer_->is_pending()) return;
+  const uint64_t send_limit = get_send_limit();
   // A fixed end keeps a fast writer from occupying the loop with small reads.
-  const uint64_t end_offset =
-      std::min(log_.get_end_offset(), log_.get_sent_offset() + (has_result_ ? kMaxPendingBytes : kMaxProbeBytes));
+  const uint64_t end_offset = std::min(
+      {log_.get_end_offset(), send_limit, log_.get_sent_offset() + (has_result_ ? kMaxPendingBytes : kMaxProbeBytes)});
   while (read_offset_ < end_offset) {
     const auto deadline = deadline_group_.try_join(session_.get_runtime().get_monotonic_time(), !chunks_.empty());
     if (!deadline) return;
-    Result<SpoolChunk> chunk = log_.read_chunk(read_offset_);
+    Result<SpoolChunk> chunk = log_.read_chunk(read_offset_, send_limit);
     if (!chunk) return schedule_retry(chunk.error());
     if (chunk->damaged_bytes > 0) {
       observer_.handle_skipped_data(make_error(
@@ -56,12 +65,20 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
     const StoryWriterOptions options{.waits_for_tick = true,
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
-                                     .waits_for_reopening = true};
+                                     .waits_for_reopening = true,
+                                     .on_attempt = [this](Timestamp stamp) { record_attempt(stamp); }};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});
   pending.results.resize(pending.chunk.events.size());
   if (pending.results.empty()) schedule_report();
+  if (log_.get_sent_offset() < retry_range_.end_offset) {
+    pending.id_horizon = retry_range_.id_horizon;
+    for (SpooledEvent& event : pending.chunk.events) {
+      const Timestamp timestamp = event.view.timestamp;
+      event.retry_horizon = std::min(event.retry_horizon, timestamp == kUnstamped ? pending.id_horizon : timestamp);
+    }
+  }
   const TickTime tick_time = writer_->get_next_tick_time(kAttemptTimeout);
   for (size_t index = 0; index < pending.results.size(); ++index) {
     const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
@@ -71,8 +88,29 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
       slot = std::move(result);
       schedule_report();
     };
-    writer_->append_valid_event(pending.chunk.events[index].view, deadline, on_result, false, tick_time);
+    const SpooledEvent& event = pending.chunk.events[index];
+    writer_->append_valid_event(event.view, event.retry_horizon, deadline, on_result, false, tick_time);
   }
+}
+
+// The request may have events of any pending chunk.
+void LogSender::record_attempt(Timestamp lowest_stamp) {
+  for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->id_horizon > lowest_stamp; ++chunk)
+    chunk->id_horizon = lowest_stamp;
+  if (!chunks_.empty()) log_.record_attempt({read_offset_, chunks_.front().id_horizon});
+}
+
+// Returns the end of the last event that this or an earlier writer may have stored.
+uint64_t LogSender::find_attempted_offset() const {
+  uint64_t offset = std::max(retry_range_.end_offset, log_.get_sent_offset());
+  for (const PendingChunk& pending : chunks_) {
+    for (size_t index = pending.reported_count; index < pending.results.size(); ++index) {
+      const std::optional<AppendResult>& result = pending.results[index];
+      if (!result || *result || result->error().code == ErrorCode::kOutcomeUnknown)
+        offset = std::max(offset, pending.chunk.events[index].end_offset);
+    }
+  }
+  return offset;
 }
 
 bool LogSender::accept_story(StoryId story) {
@@ -142,6 +180,8 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
 void LogSender::schedule_retry(const Error& error) {
   writer_.reset();
   stop_cause_.reset();
+  log_.forget_attempts(find_attempted_offset());
+  retry_range_ = log_.get_attempted_range();
   chunks_.clear();
   has_result_ = false;
   read_offset_ = log_.get_sent_offset();

@@ -27,6 +27,9 @@ class SpoolObserver {
 };
 
 // Sends the events of one log in order, retrying without limit, and records its progress in the log.
+//
+// After each start or restart, it first sends the events that may have been stored, with the log's id horizon. The
+// others wait for their results, so a long outage does not extend that horizon to events that were never sent.
 class LogSender {
  public:
   // With `on_story_change`, it sends only to the story whose id the log has. If that story was deleted, or the path
@@ -43,9 +46,13 @@ class LogSender {
     SpoolChunk chunk;
     std::vector<std::optional<AppendResult>> results;
     size_t reported_count = 0;
+    Timestamp id_horizon = kNoIdHorizon;  // No attempt has stamped an event below it. An earlier chunk's is no higher.
   };
 
+  uint64_t get_send_limit() const;
   void send_chunk(SpoolChunk chunk, MonotonicTime deadline);
+  void record_attempt(Timestamp lowest_stamp);
+  uint64_t find_attempted_offset() const;
   bool accept_story(StoryId story);
   void report_story_change();
   void schedule_report();
@@ -61,6 +68,7 @@ class LogSender {
   std::optional<Error> stop_cause_;  // The error after which `writer_` cancelled its other appends.
   std::deque<PendingChunk> chunks_;
   uint64_t read_offset_;
+  AttemptedRange retry_range_;  // Before `writer_` was created.
   DeadlineGroup deadline_group_;
   const std::unique_ptr<Timer> retry_timer_;
   bool has_result_ = false;  // `writer_` has obtained a final result.

@@ -34,7 +34,7 @@ void free_other_bytes(const std::string& path, uint64_t start_offset, std::vecto
 
 void Refusals::add_event(std::string_view story_path, const SpooledEvent& event, const Error& error) {
   append_refusal_line(lines, story_path, event.view, error);
-  frames.push_back({event.end_offset - get_spool_frame_size(event.view), event.end_offset});
+  frames.push_back({event.start_offset, event.end_offset});
 }
 
 RefusalFile::RefusalFile(std::string path, std::string story_path)

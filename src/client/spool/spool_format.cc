@@ -14,17 +14,24 @@ namespace storylog::client {
 namespace {
 
 constexpr std::string_view kHeaderMagic = "SLSPOOL";
-constexpr uint8_t kFormatVersion = 2;
-constexpr std::array<uint8_t, 2> kReadableVersions = {1, kFormatVersion};
+constexpr uint8_t kFormatVersion = 3;
+constexpr std::array<uint8_t, 3> kReadableVersions = {1, 2, kFormatVersion};
 constexpr size_t kHeaderChecksumOffset = 8;
 constexpr size_t kStoryIdOffset = 16;
 constexpr size_t kSentOffsetOffset = 24;
 constexpr size_t kSyncedOffsetOffset = 32;
+constexpr size_t kIdHorizonOffset = 40;
+constexpr size_t kAttemptLimitOffset = 48;
+constexpr size_t kClaimSizeOffset = 56;
 
 constexpr std::string_view kFrameMagic = "\xf5SEV";
 constexpr size_t kFrameHeaderBytes = 8;
+constexpr std::string_view kHorizonKind = "horizon";
 
-size_t get_story_path_offset(uint8_t version) { return kSyncedOffsetOffset + (version == 1 ? 0 : sizeof(uint64_t)); }
+size_t get_story_path_offset(uint8_t version) {
+  if (version == 1) return kSyncedOffsetOffset;
+  return version == 2 ? kIdHorizonOffset : kClaimSizeOffset + sizeof(uint16_t);
+}
 
 // The seed distinguishes a damaged version byte from a newer version.
 uint64_t compute_header_checksum(std::string_view body, uint8_t version) { return compute_hash64(body, version - 1); }
@@ -37,6 +44,10 @@ bool has_valid_checksum(std::string_view header_bytes, uint8_t version) {
 
 bool is_story_record(const EventView& record) {
   return record.operation_id.empty() && record.payload.size() >= sizeof(uint64_t);
+}
+
+bool is_horizon_record(const EventView& record) {
+  return record.operation_id.empty() && record.kind == kHorizonKind && record.payload.empty();
 }
 
 // With `offset` as the seed, a frame inside a payload is never valid.
@@ -53,18 +64,20 @@ std::optional<EventView> decode_frame(std::string_view bytes, uint64_t offset) {
   const EventView event = decode_event_record(&bytes[kFrameHeaderBytes]);
   const auto checksum = load_value<uint32_t>(&bytes[kFrameMagic.size()]);
   if (checksum != compute_frame_checksum(get_encoded_record(event), offset)) return std::nullopt;
-  return is_story_record(event) || validate_event(event) ? std::optional(event) : std::nullopt;
+  return is_story_record(event) || is_horizon_record(event) || validate_event(event) ? std::optional(event)
+                                                                                     : std::nullopt;
 }
 
 }  // namespace
 
 std::string encode_spool_header(const SpoolHeader& header) {
-  const uint8_t version = header.synced_offset ? kFormatVersion : 1;
+  constexpr uint16_t kClaimSizeBytes = 0;
   const std::string body =
-      fmt::format("{}{}{}{}", view_bytes(header.story.value), view_bytes(header.sent_offset),
-                  header.synced_offset ? view_bytes(*header.synced_offset) : "", header.story_path);
-  return fmt::format("{}{}{}{}", kHeaderMagic, view_bytes(version), view_bytes(compute_header_checksum(body, version)),
-                     body);
+      fmt::format("{}{}{}{}{}{}{}", view_bytes(header.story.value), view_bytes(header.sent_offset),
+                  view_bytes(header.synced_offset), view_bytes(header.id_horizon), view_bytes(header.attempt_limit),
+                  view_bytes(kClaimSizeBytes), header.story_path);
+  return fmt::format("{}{}{}{}", kHeaderMagic, view_bytes(kFormatVersion),
+                     view_bytes(compute_header_checksum(body, kFormatVersion)), body);
 }
 
 Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
@@ -82,7 +95,17 @@ Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
                      StoryId{load_value<uint64_t>(&bytes[kStoryIdOffset])},
                      load_value<uint64_t>(&bytes[kSentOffsetOffset])};
   if (version > 1) header.synced_offset = load_value<uint64_t>(&bytes[kSyncedOffsetOffset]);
+  // Earlier versions recorded no attempts, so their events take a horizon when they are next sent.
+  header.attempt_limit = version > 2 ? load_value<uint64_t>(&bytes[kAttemptLimitOffset]) : 0;
+  if (version > 2) header.id_horizon = load_value<Timestamp>(&bytes[kIdHorizonOffset]);
+  if (version > 2 && load_value<uint16_t>(&bytes[kClaimSizeOffset]) != 0)
+    return Error{ErrorCode::kInvalidArgument, "the spool is fenced by a claim, which this release cannot check"};
   return header;
+}
+
+bool is_unwritten_header(std::string_view bytes) {
+  // Some file systems store the size of a file before its data.
+  return bytes.empty() || (bytes.size() > kSyncedOffsetOffset && bytes.find_first_not_of('\0') == bytes.npos);
 }
 
 std::optional<SpoolHeader> repair_spool_header(std::string bytes) {
@@ -118,19 +141,28 @@ void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& f
   encode_spool_frame({.timestamp = kUnstamped, .payload = payload}, offset, frame);
 }
 
-size_t get_spool_frame_size(const EventView& event) { return kFrameHeaderBytes + event.get_record_size(); }
+void encode_horizon_frame(Timestamp retry_horizon, uint64_t offset, std::string& frame) {
+  encode_spool_frame({.timestamp = retry_horizon, .kind = kHorizonKind}, offset, frame);
+}
 
 SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset) {
   SpoolChunk chunk{.bytes = std::move(bytes)};
   chunk.end_offset = start_offset + chunk.bytes.size();
+  SpooledEvent horizon_frame;  // The last one.
   for (std::string_view rest = chunk.bytes.view(); !rest.empty();) {
-    if (const std::optional<EventView> event = decode_frame(rest, chunk.end_offset - rest.size())) {
-      rest.remove_prefix(get_spool_frame_size(*event));
-      if (is_story_record(*event)) {
+    const uint64_t offset = chunk.end_offset - rest.size();
+    if (const std::optional<EventView> event = decode_frame(rest, offset)) {
+      rest.remove_prefix(kFrameHeaderBytes + event->get_record_size());
+      const uint64_t end_offset = chunk.end_offset - rest.size();
+      if (is_horizon_record(*event)) {
+        horizon_frame = {{}, offset, end_offset, event->timestamp};
+      } else if (is_story_record(*event)) {
         chunk.story = {std::string(event->payload.substr(sizeof(uint64_t))),
                        StoryId{load_value<uint64_t>(event->payload.data())}};
+      } else if (horizon_frame.end_offset == offset) {
+        chunk.events.push_back({*event, horizon_frame.start_offset, end_offset, horizon_frame.retry_horizon});
       } else {
-        chunk.events.push_back({*event, chunk.end_offset - rest.size()});
+        chunk.events.push_back({*event, offset, end_offset});
       }
       chunk.damaged_bytes += std::exchange(chunk.torn_bytes, 0);
       continue;

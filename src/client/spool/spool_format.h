@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "client/write/append_batch.h"
 #include "core/event_record.h"
 #include "core/identifiers.h"
 #include "core/units.h"
@@ -16,12 +17,17 @@ namespace storylog::client {
 constexpr uint64_t kSpoolSegmentBytes = 2 * kMiB;
 constexpr uint64_t kMaxSpoolSegmentBytes = 2 * kSpoolSegmentBytes;
 
+constexpr uint64_t kNoAttemptLimit = UINT64_MAX;
+
 struct SpoolHeader {
   std::string story_path;
-  StoryId story;             // Zero until a sender has resolved the story.
-  uint64_t sent_offset = 0;  // Every event below it is stored, or is in the file of refused events.
-  // Every unsent byte below it is on the disk. It is absent exactly in the headers of format version 1.
-  std::optional<uint64_t> synced_offset;
+  StoryId story;               // Zero until a sender has resolved the story.
+  uint64_t sent_offset = 0;    // Every event below it is stored, or is in the file of refused events.
+  uint64_t synced_offset = 0;  // Every unsent byte below it is on the disk.
+  Timestamp id_horizon;  // No sender has given an event above `sent_offset` a keeper stamp below it. Zero if unknown.
+  uint64_t attempt_limit = kNoAttemptLimit;  // No sender has sent an event above it.
+
+  bool operator==(const SpoolHeader&) const = default;
 };
 
 std::string encode_spool_header(const SpoolHeader& header);
@@ -33,6 +39,8 @@ struct SpoolStory {
   StoryId id;
 };
 
+// Returns whether `bytes` are what a power loss leaves of a header that was never synced.
+bool is_unwritten_header(std::string_view bytes);
 // Returns the header from which `bytes` differ in one byte, if there is one.
 std::optional<SpoolHeader> repair_spool_header(std::string bytes);
 // Returns the story that a damaged header names in the layout of each format version. Any field may be wrong.
@@ -40,7 +48,9 @@ std::vector<SpoolStory> salvage_header_stories(std::string_view bytes);
 
 struct SpooledEvent {
   EventView view;
+  uint64_t start_offset = 0;  // Includes its horizon frame.
   uint64_t end_offset = 0;
+  Timestamp retry_horizon = kNoIdHorizon;  // See AppendRequest.
 };
 
 // Consecutive frames of a log.
@@ -56,7 +66,8 @@ struct SpoolChunk {
 // Replaces the content of `frame`. `offset` is the frame's position in its log.
 void encode_spool_frame(const EventView& event, uint64_t offset, std::string& frame);
 void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& frame);
-size_t get_spool_frame_size(const EventView& event);
+// The horizon applies to the event of the next frame.
+void encode_horizon_frame(Timestamp retry_horizon, uint64_t offset, std::string& frame);
 // Safe on any input. Decoding resumes at the first valid frame after damage.
 SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset);
 

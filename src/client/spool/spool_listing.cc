@@ -17,6 +17,7 @@ constexpr size_t kNumberDigitCount = 16;
 constexpr size_t kLogNameBytes = 42;
 // Exceeds the size of any header and of any story frame.
 constexpr size_t kMaxStoryRecordBytes = kKiB;
+constexpr Duration kDoneFileLifetime = 24h;
 
 Result<std::set<std::string>> list_file_names(const std::string& directory, std::string_view prefix) {
   std::set<std::string> names;
@@ -61,12 +62,26 @@ Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& path) {
   return file;
 }
 
+uint64_t parse_sequence(std::string_view name) { return parse_name_number(name, kNumberDigitCount + 1); }
+
+// Returns whether `name` is exactly the name of a log followed by `suffix`, and so is no file of another program.
+bool is_log_file_name(std::string_view name, std::string_view suffix) {
+  return name.ends_with(suffix) &&
+         name == fmt::format("{:016x}-{:016x}-{:08x}{}", parse_name_number(name, 0), parse_sequence(name),
+                             parse_name_number(name, 2 * (kNumberDigitCount + 1)), suffix);
+}
+
+void remove_old_done_file(const std::string& directory, const std::string& name) {
+  if (!is_log_file_name(name, kSpoolDoneSuffix)) return;
+  const std::string path = fmt::format("{}/{}", directory, name);
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(path, error);
+  if (!error && write_time < std::chrono::file_clock::now() - kDoneFileLifetime) ::unlink(path.c_str());
+}
+
 // Removes a header that a killed writer has not renamed. Its log has no events yet.
 void remove_abandoned_header(const std::string& directory, const std::string& name) {
-  const std::string own_name = fmt::format("{:016x}-{:016x}-{:08x}{}", parse_name_number(name, 0),
-                                           parse_name_number(name, kNumberDigitCount + 1),
-                                           parse_name_number(name, 2 * (kNumberDigitCount + 1)), kSpoolNewHeaderSuffix);
-  if (name != own_name) return;
+  if (!is_log_file_name(name, kSpoolNewHeaderSuffix)) return;
   const std::string path = fmt::format("{}/{}", directory, name);
   if (const auto file = open_ended_file(path); file && *file) ::unlink(path.c_str());
 }
@@ -99,6 +114,8 @@ class SpoolLister {
       if (auto usable = log.has_intact_header ? Result<void>() : reconstruct_header(log.files); !usable) {
         listing_.errors.push_back(usable.error());
       } else {
+        Timestamp& id_horizon = log.files.header.id_horizon;
+        if (id_horizon == Timestamp()) id_horizon = estimate_id_horizon(parse_sequence(name));
         listing_.ended_logs.push_back(std::make_shared<SpoolLog>(directory_, log.files));
       }
     }
@@ -119,6 +136,8 @@ class SpoolLister {
       const std::string_view suffix = get_suffix_after_offset(name);
       if (name.substr(kLogNameBytes) == kSpoolHeaderSuffix) log_names.insert(log_name);
       if (story_path_.empty()) remove_abandoned_header(directory_, name);
+      remove_old_done_file(directory_, name);
+      if (name.ends_with(kSpoolDoneSuffix)) continue;
       // A header is created before the other files, and removed after all but the marker.
       if (file_names.contains(log_name + std::string(kSpoolHeaderSuffix)) ||
           ::access(get_header_path(directory_, name).c_str(), F_OK) == 0) {
@@ -129,7 +148,12 @@ class SpoolLister {
     }
     for (const auto& [log_name, segment_name] : last_orphans) {
       if (!check_ended(open_ended_file(fmt::format("{}/{}", directory_, segment_name)))) continue;
-      if (check_ended(LockFile::open_file(get_header_path(directory_, log_name), O_CREAT))) log_names.insert(log_name);
+      const auto header = LockFile::open_file(get_header_path(directory_, log_name), O_CREAT);
+      if (!check_ended(header)) continue;
+      // An empty header would count as the result of a power loss, although other files may be missing too.
+      if (const int descriptor = (*header)->get_descriptor(); ::lseek(descriptor, 0, SEEK_END) == 0)
+        std::ignore = ::ftruncate(descriptor, 1);
+      log_names.insert(log_name);
     }
     return log_names;
   }
@@ -142,14 +166,13 @@ class SpoolLister {
   }
 
   void add_log(const std::string& name) {
-    listing_.highest_sequence = std::max(listing_.highest_sequence, parse_name_number(name, kNumberDigitCount + 1));
+    listing_.highest_sequence = std::max(listing_.highest_sequence, parse_sequence(name));
     const std::string path = get_header_path(directory_, name);
     const Result<std::unique_ptr<LockFile>> file = open_ended_file(path);
     if (!check_ended(file)) return;
     const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
     if (!header && header.error().code != ErrorCode::kDataLoss) return listing_.errors.push_back(header.error());
     logs_[name] = {{.name = name, .header = header ? *header : SpoolHeader()}, header.has_value()};
-    if (header) logs_[name].files.header_mapping = HeaderMapping::map_file((*file)->get_descriptor());
   }
 
   Result<void> add_file(EndedLogFiles& files, const std::string& name) {

@@ -16,7 +16,8 @@ struct SpoolListing {
 };
 
 // Finds the logs of `story_path` in `directory`, or all logs if it is empty, and ignores all other files. Segments
-// without a header file get an empty one, which their sender locks.
+// without a header file get a damaged one, which their sender locks. The headers of logs that were finished a
+// day ago are removed.
 Result<SpoolListing> list_spool(const std::string& directory, std::string_view story_path);
 
 }  // namespace storylog::client

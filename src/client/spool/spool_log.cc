@@ -16,6 +16,8 @@ namespace {
 // A network file system may recover from an I/O error. After this many, the unreadable pages count as damaged.
 constexpr int kMaxReadFailureCount = 8;
 constexpr std::string_view kDamagedSuffix = ".damaged";
+// A header is rewritten for a higher id horizon only if that gains this much.
+constexpr Duration kIdHorizonResolution = 100ms;
 
 std::string make_refusal_path(const std::string& directory, std::string_view story_path) {
   return fmt::format("{}/{}.refused.jsonl", directory, get_spool_name_prefix(story_path));
@@ -61,10 +63,15 @@ std::string get_spool_name_prefix(std::string_view story_path) {
   return fmt::format("{:016x}", compute_hash64(story_path));
 }
 
+// The lookback allows for a wall clock that is ahead of the cluster time.
+Timestamp estimate_id_horizon(uint64_t sequence) {
+  return Timestamp(Duration(std::min<uint64_t>(sequence, INT64_MAX))) - kDefaultIdLookback;
+}
+
 SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence)
     : directory_(std::move(directory)),
       has_ended_(false),
-      header_{.story_path = std::move(story_path), .synced_offset = 0},
+      header_{.story_path = std::move(story_path)},
       refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
       sequence_(previous_sequence) {}
 
@@ -73,12 +80,11 @@ SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
       listed_directory_(files.directory),
       has_ended_(true),
       header_(files.header),
-      header_mapping_(files.header_mapping),
       refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
       base_path_(directory_ + "/" + files.name),
       marker_offset_(files.marker_offset),
       sent_offset_(header_.sent_offset),
-      synced_offset_(header_.synced_offset.value_or(0)) {
+      synced_offset_(header_.synced_offset) {
   // A power loss leaves unsynced segments empty.
   uint64_t end_offset = std::max(header_.sent_offset, synced_offset_);
   for (const auto& [start_offset, size_bytes] : files.segment_sizes) {
@@ -131,17 +137,18 @@ bool SpoolLog::is_listed_header_missing() const {
 
 // Fails if the header of a log that is not acquired was removed, unless another sender has sent the log.
 Result<void> SpoolLog::check_listed_header() const {
-  if (get_unsent_bytes() == 0) return {};
+  if (get_unsent_bytes() == 0 || !is_listed_header_missing()) return {};
   const std::filesystem::path path = base_path_ + std::string(kSpoolHeaderSuffix);
-  if (header_mapping_ && is_listed_header_missing()) {
-    if (const std::optional<SpoolHeader> header = header_mapping_->read_header()) {
-      if (header->sent_offset >= end_offset_) return {};
-      return make_error(ErrorCode::kDataLoss, "{} was removed or moved with unsent events", path.string());
-    }
+  const std::string name = path.stem();
+  for (const std::string& final_name :
+       {name + std::string(kSpoolDoneSuffix), path.filename().string() + std::string(kDamagedSuffix)}) {
+    if (::faccessat(listed_directory_->get_descriptor(), final_name.c_str(), F_OK, 0) == 0) return {};
+    // The directory may have been replaced by a copy, which another sender has finished.
+    if (::access(fmt::format("{}/{}", directory_, final_name).c_str(), F_OK) == 0) return {};
   }
-  // Without the sent offset, only the removal of the directory shows a loss, since no sender removes that.
-  if (!listed_directory_->is_unlinked() || listed_directory_->has_path(path.parent_path() / ".")) return {};
-  return make_error(ErrorCode::kDataLoss, "the directory of {} was removed", path.string());
+  return make_error(ErrorCode::kOutcomeUnknown,
+                    "{} was removed or moved, so its events are lost unless another process had sent them",
+                    path.string());
 }
 
 Result<SpoolLog::Acquisition> SpoolLog::classify_missing_header() {
@@ -173,15 +180,21 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   if (header) {
     header_.story = header->story;
     header_.synced_offset = header->synced_offset;
-    end_offset_ = std::max({end_offset_.load(), header->sent_offset, header->synced_offset.value_or(0)});
+    if (header->id_horizon != Timestamp()) header_.id_horizon = header->id_horizon;
+    header_.attempt_limit = header->attempt_limit;
+    end_offset_ = std::max({end_offset_.load(), header->sent_offset, header->synced_offset});
     if (has_advanced) sent_offset_ = header->sent_offset;
   }
   if (!*is_locked) return has_advanced ? Acquisition::kAdvancing : Acquisition::kBusy;
   header_file_ = std::move(*file);
-  header_mapping_.reset();
-  // A power loss leaves all files of a log that never needed a sync empty.
-  if (!header && (get_unsent_bytes() > 0 || ::lseek(header_file_->get_descriptor(), 0, SEEK_END) != 0))
-    header_result_ = header.error();
+  if (!header) {
+    // The kernel writes files back in any order, so a power loss can keep the segments and not their header.
+    std::string bytes(kKiB, '\0');
+    if (!read_bytes(header_file_->get_descriptor(), bytes, 0) || !is_unwritten_header(bytes))
+      header_result_ = header.error();
+    header_.attempt_limit = kNoAttemptLimit;  // No sender can record its attempts in a damaged header.
+  }
+  attempted_offset_ = std::min(header_.attempt_limit, end_offset_.load());
   for (const auto& [start_offset, segment] : segments_) {
     const std::string retained_path = get_file_path(start_offset, kSpoolRetainedSuffix);
     if (::access(retained_path.c_str(), F_OK) == 0) refusal_file_.add_retained_segment(retained_path, start_offset);
@@ -233,6 +246,8 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
     sequence_ = std::max<uint64_t>(sequence_ + 1, get_nanoseconds(std::chrono::system_clock::now()));
     base_path_ = fmt::format("{}/{}-{:016x}-{:08x}", directory_, get_spool_name_prefix(get_story_path()), sequence_,
                              std::random_device()());
+    header_.id_horizon = estimate_id_horizon(sequence_);
+    header_.attempt_limit = kNoAttemptLimit;
   }
   const std::string temporary_path = base_path_ + std::string(kSpoolNewHeaderSuffix);
   const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
@@ -350,10 +365,14 @@ Result<void> SpoolLog::check_original_files() {
   return {};
 }
 
+bool SpoolLog::has_unsaved_refusal() const {
+  return !segments_.empty() && !segments_.begin()->second.unsaved_refusals.frames.empty();
+}
+
 Result<void> SpoolLog::write_header() {
   if (!header_result_) return header_result_;
   header_.sent_offset = sent_offset_;
-  if (!segments_.empty() && !segments_.begin()->second.unsaved_refusals.frames.empty()) {
+  if (has_unsaved_refusal()) {
     const FrameRange& first_frame = segments_.begin()->second.unsaved_refusals.frames.front();
     header_.sent_offset = std::min(header_.sent_offset, first_frame.start_offset);
   }
@@ -375,19 +394,23 @@ Result<void> SpoolLog::create_segment() {
   return {};
 }
 
-Result<void> SpoolLog::append_event(const EventView& event) {
+Result<void> SpoolLog::append_event(const EventView& event, Timestamp retry_horizon) {
   const std::lock_guard lock(mutex_);
   if (!open_segment_ || open_segment_->is_unlinked()) {
     if (auto restored = restore_files(); !restored) return restored;
   }
-  std::string story_frame;
+  std::string leading_frames;
   if (!open_segment_) {
     if (auto created = create_segment(); !created) return created;
-    encode_story_frame({header_.story_path, header_.story}, end_offset_, story_frame);
+    encode_story_frame({header_.story_path, header_.story}, end_offset_, leading_frames);
+  }
+  if (retry_horizon != kNoIdHorizon) {
+    encode_horizon_frame(retry_horizon, end_offset_ + leading_frames.size(), frame_);
+    leading_frames += frame_;
   }
   auto& [start_offset, segment] = *segments_.rbegin();
-  encode_spool_frame(event, segment.end_offset + story_frame.size(), frame_);
-  frame_.insert(0, story_frame);
+  encode_spool_frame(event, segment.end_offset + leading_frames.size(), frame_);
+  frame_.insert(0, leading_frames);
   const uint64_t size_bytes = segment.end_offset - start_offset;
   if (!write_bytes(open_segment_->get_descriptor(), frame_, size_bytes)) {
     const Error error = make_errno_error("write to the spool", directory_);
@@ -408,7 +431,7 @@ void SpoolLog::close_segment() {
   if (restore_files()) open_segment_.reset();
 }
 
-Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
+Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset, uint64_t max_offset) {
   std::unique_lock lock(mutex_);
   const auto segment = find_segment(offset);
   if (segment == segments_.end()) {
@@ -416,7 +439,7 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
     return SpoolChunk{.end_offset = end_offset_, .damaged_bytes = end_offset_ - offset};
   }
   const uint64_t start_offset = segment->first;
-  const uint64_t end_offset = segment->second.end_offset;
+  const uint64_t end_offset = std::clamp(max_offset, start_offset, segment->second.end_offset);
   // The open segment stays readable even if the directory was removed.
   const std::shared_ptr<LockFile> open_file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
   if (!open_file) locate_header();
@@ -445,7 +468,7 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset) {
   lock.lock();
   // Only a killed writer's last append, or a power loss, tears a frame, and neither does so below the synced offset.
   const bool may_be_torn = has_ended_ && header_result_ && end_offset == end_offset_ &&
-                           end_offset - chunk.torn_bytes >= header_.synced_offset.value_or(0);
+                           end_offset - chunk.torn_bytes >= header_.synced_offset;
   if (!may_be_torn) chunk.damaged_bytes += std::exchange(chunk.torn_bytes, 0);
   if (chunk.damaged_bytes > 0) {
     segment->second.is_damaged = true;
@@ -465,6 +488,47 @@ Result<void> SpoolLog::save_refusals(const Refusals& refusals) {
   unsaved.lines += refusals.lines;
   unsaved.frames.insert(unsaved.frames.end(), refusals.frames.begin(), refusals.frames.end());
   return {};
+}
+
+AttemptedRange SpoolLog::get_attempted_range() const {
+  const std::lock_guard lock(mutex_);
+  return {attempted_offset_, header_.id_horizon};
+}
+
+uint64_t SpoolLog::get_attempt_limit() const {
+  const std::lock_guard lock(mutex_);
+  return header_.attempt_limit;
+}
+
+// An outdated header only has a lower horizon and no limit, unless it lacks the removal of a limit. So only that
+// removal needs a sync. A disk that fails does not stop the sender, since the cluster is then the only safe place.
+void SpoolLog::record_attempt(const AttemptedRange& range) {
+  std::unique_lock lock(mutex_);
+  attempted_offset_ = std::max(attempted_offset_, range.end_offset);
+  const bool exceeds_limit = attempted_offset_ > header_.attempt_limit;
+  // The header's sent offset stays below an unsaved refusal, whose event keeps its horizon.
+  const bool can_raise = !has_unsaved_refusal() && range.id_horizon - kIdHorizonResolution >= header_.id_horizon;
+  if (range.id_horizon < header_.id_horizon || can_raise) {
+    header_.id_horizon = range.id_horizon;
+  } else if (!exceeds_limit) {
+    return;
+  }
+  if (exceeds_limit) header_.attempt_limit = kNoAttemptLimit;
+  const std::shared_ptr<LockFile> file = header_file_;
+  if (!file || !write_header() || !exceeds_limit) return;
+  lock.unlock();
+  std::ignore = ::fdatasync(file->get_descriptor());
+}
+
+void SpoolLog::forget_attempts(uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  attempted_offset_ = std::min(attempted_offset_, offset);
+}
+
+void SpoolLog::limit_attempts() {
+  const std::lock_guard lock(mutex_);
+  if (header_file_ && std::exchange(header_.attempt_limit, attempted_offset_) != attempted_offset_)
+    std::ignore = write_header();
 }
 
 void SpoolLog::save_story_id(StoryId story) {
@@ -487,16 +551,25 @@ Result<void> SpoolLog::remove_sent_segments() {
   return {};
 }
 
-// Follows a rename of the directory of `path`.
-void SpoolLog::remove_file(const std::filesystem::path& path, bool is_damaged) {
+// Keeps the file as `new_path`, unless that is empty. Follows a rename of their directory.
+void SpoolLog::remove_file(const std::filesystem::path& path, const std::filesystem::path& new_path) {
   constexpr int kMaxAttemptCount = 4;
   for (int attempt_index = 0; attempt_index < kMaxAttemptCount; ++attempt_index) {
-    const std::string current_path = std::filesystem::path(base_path_).replace_filename(path.filename());
-    const std::string damaged_path = current_path + std::string(kDamagedSuffix);
+    const std::filesystem::path directory = std::filesystem::path(base_path_).parent_path();
+    const std::string current_path = directory / path.filename();
     // If both names are links to one file, rename succeeds and leaves both.
-    const bool can_unlink = !is_damaged || ::rename(current_path.c_str(), damaged_path.c_str()) == 0;
+    const bool can_unlink =
+        new_path.empty() || ::rename(current_path.c_str(), (directory / new_path.filename()).c_str()) == 0;
     if ((can_unlink && ::unlink(current_path.c_str()) == 0) || errno != ENOENT || !locate_header()) return;
   }
+}
+
+void SpoolLog::remove_header() {
+  const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
+  if (!header_result_ || has_lost_all_segments_) return remove_file(path, path + std::string(kDamagedSuffix));
+  if (!has_ended_) return remove_file(path, "");
+  ::futimens(header_file_->get_descriptor(), nullptr);  // A listing removes the file by its age.
+  remove_file(path, base_path_ + std::string(kSpoolDoneSuffix));
 }
 
 Result<void> SpoolLog::remove_first_segment() {
@@ -510,7 +583,7 @@ Result<void> SpoolLog::remove_first_segment() {
     if (!retained) return retained;
   }
   move_marker(segment.end_offset);
-  if (!is_retained) remove_file(path, segment.is_damaged);
+  if (!is_retained) remove_file(path, segment.is_damaged ? path + std::string(kDamagedSuffix) : "");
   segments_.erase(segments_.begin());
   if (is_retained) std::ignore = write_header();
   std::ignore = refusal_file_.save_retained_segments();
@@ -574,7 +647,7 @@ Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
   if (has_ended_) return sync_path(get_header_path());
   lock.lock();
   if (!header_file || header_file != header_file_) return {};
-  header_.synced_offset = std::max(header_.synced_offset.value_or(0), target_offset);
+  header_.synced_offset = std::max(header_.synced_offset, target_offset);
   if (auto written = write_header(); !written) return Error{ErrorCode::kDataLoss, written.error().message};
   const std::string header_path = base_path_ + std::string(kSpoolHeaderSuffix);
   lock.unlock();
@@ -595,7 +668,7 @@ bool SpoolLog::try_remove_files() {
   segments_.clear();
   refusal_file_.release_retained_segments();
   if (refusal_result_) {
-    remove_file(base_path_ + std::string(kSpoolHeaderSuffix), !header_result_ || has_lost_all_segments_);
+    remove_header();
     if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
   }
   marker_offset_.reset();

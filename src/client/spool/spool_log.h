@@ -7,7 +7,6 @@
 #include <string>
 #include <vector>
 
-#include "client/spool/header_mapping.h"
 #include "client/spool/lock_file.h"
 #include "client/spool/refusal_file.h"
 #include "client/spool/spool_format.h"
@@ -16,12 +15,23 @@ namespace storylog::client {
 
 constexpr std::string_view kSpoolHeaderSuffix = ".spool";
 constexpr std::string_view kSpoolNewHeaderSuffix = ".new";
+constexpr std::string_view kSpoolDoneSuffix = ".done";
 constexpr std::string_view kSpoolSegmentSuffix = ".events";
 constexpr std::string_view kSpoolMarkerSuffix = ".sent";
 constexpr std::string_view kSpoolRetainedSuffix = ".events.refused";
 
 // Returns the text with which the names of a story's spool files start.
 std::string get_spool_name_prefix(std::string_view story_path);
+
+// Returns the id horizon of a log whose header records no attempt, although one may have been made. `sequence` is the
+// log's creation time on its writer's wall clock.
+Timestamp estimate_id_horizon(uint64_t sequence);
+
+// The unsent events that a sender may have stored.
+struct AttemptedRange {
+  uint64_t end_offset = 0;
+  Timestamp id_horizon;  // See SpoolHeader.
+};
 
 // What a listing has found of the log of a writer that has ended.
 struct EndedLogFiles {
@@ -30,7 +40,6 @@ struct EndedLogFiles {
   std::map<uint64_t, uint64_t> segment_sizes;  // By start offset.
   std::optional<uint64_t> marker_offset;
   std::shared_ptr<const LockFile> directory;
-  std::shared_ptr<const HeaderMapping> header_mapping;  // May be null.
 };
 
 // One writer's events on disk: a header file and a sequence of segment files, addressed by offsets that count from the
@@ -57,7 +66,8 @@ class SpoolLog {
   // Its name sorts after this log's, and after `previous_sequence`.
   std::shared_ptr<SpoolLog> create_successor(uint64_t previous_sequence) const;
 
-  // Makes this object the only sender of an ended writer's log.
+  // Makes this object the only sender of an ended writer's log. Fails with kOutcomeUnknown, which is final, if its
+  // files were removed and nothing shows that it was sent.
   Result<Acquisition> try_acquire();
   // Fails if try_acquire has found the header damaged. The events can be sent nevertheless.
   Result<void> check_header() const;
@@ -76,12 +86,21 @@ class SpoolLog {
   uint64_t get_unsent_bytes() const;
 
   // Requires a valid event with an operation id. After a failure, the log does not contain the event.
-  Result<void> append_event(const EventView& event);
+  Result<void> append_event(const EventView& event, Timestamp retry_horizon = kNoIdHorizon);
   // Releases the descriptor of the segment that accepts events.
   void close_segment();
-  // Reads from `offset`, which must be below the end offset, to the end of one segment. A segment with damage is
-  // kept under a name that ends in ".damaged". Only one thread may call it.
-  Result<SpoolChunk> read_chunk(uint64_t offset);
+  // Reads from `offset`, which must be below the end offset, to the end of one segment or to `max_offset`. A segment
+  // with damage is kept under a name that ends in ".damaged". Only one thread may call it.
+  Result<SpoolChunk> read_chunk(uint64_t offset, uint64_t max_offset = UINT64_MAX);
+
+  AttemptedRange get_attempted_range() const;
+  uint64_t get_attempt_limit() const;
+  // Must precede each request. It syncs the header if `range` exceeds the attempt limit, which it removes.
+  void record_attempt(const AttemptedRange& range);
+  // Records that no attempt has stored an event above `offset`, or will do so.
+  void forget_attempts(uint64_t offset);
+  // Sets the attempt limit to the end of the attempted range, so that a later sender takes the other events for new.
+  void limit_attempts();
 
   // `refusals` are those of one chunk. On a full disk it succeeds too, and they are written once there is space.
   Result<void> save_refusals(const Refusals& refusals);
@@ -90,9 +109,11 @@ class SpoolLog {
   void save_sent_offset(uint64_t offset);
   // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss.
   Result<void> sync_files();
-  // Fails with kDataLoss if a closed segment with unsent events was removed, and the log has no copy.
+  // Unless the log has a copy, fails with kDataLoss if a closed segment with unsent events was removed, and like
+  // try_acquire for a log that is not acquired.
   Result<void> check_segments();
-  // Removes the files if every event is sent, and returns whether it did. append_event then creates new ones.
+  // Removes the files if every event is sent, and returns whether it did. append_event then creates new ones. The
+  // header of an ended log gets kSpoolDoneSuffix instead, for the other senders that have listed it.
   bool try_remove_files();
   // Fails if try_remove_files has left refused events to a later sender, for lack of disk space.
   Result<void> check_refusals() const;
@@ -121,11 +142,13 @@ class SpoolLog {
   Result<void> restore_files(int remaining_retry_count = 3);
   Result<void> restore_open_segment();
   Result<void> confirm_segment_loss(uint64_t start_offset);
+  bool has_unsaved_refusal() const;
   Result<void> write_header();
   Result<void> create_segment();
   Result<void> remove_sent_segments();
   Result<void> remove_first_segment();
-  void remove_file(const std::filesystem::path& path, bool is_damaged);
+  void remove_file(const std::filesystem::path& path, const std::filesystem::path& new_path);
+  void remove_header();
   void move_marker(uint64_t offset);
   Result<void> sync_unsent_events(std::unique_lock<std::mutex>& lock);
 
@@ -134,7 +157,6 @@ class SpoolLog {
   const bool has_ended_;                                    // The writer had ended before this object was created.
   mutable std::mutex mutex_;
   SpoolHeader header_;
-  std::shared_ptr<const HeaderMapping> header_mapping_;  // Null once the log is acquired.
   RefusalFile refusal_file_;
   uint64_t sequence_ = 0;
   std::string base_path_;  // Of the files, without a suffix.
@@ -153,6 +175,7 @@ class SpoolLog {
   std::atomic<uint64_t> sent_offset_ = 0;
   std::atomic<uint64_t> end_offset_ = 0;
   uint64_t synced_offset_ = 0;
+  uint64_t attempted_offset_ = 0;  // See AttemptedRange. At most the attempt limit.
   uint64_t restored_file_count_ = 0;
 };
 

@@ -21,9 +21,13 @@ WriterError make_writer_error(std::vector<FailedEvent> events) {
   return {std::move(error), std::move(events)};
 }
 
-FailedEvent make_failed_event(const EventView& event, AppendError error) {
-  return {std::move(error), std::string(event.payload), std::string(event.kind), std::string(event.run_id),
-          event.timestamp == kUnstamped ? std::nullopt : std::optional(event.timestamp)};
+FailedEvent make_failed_event(const EventView& event, AppendError error, Timestamp retry_horizon) {
+  return {std::move(error),
+          std::string(event.payload),
+          std::string(event.kind),
+          std::string(event.run_id),
+          event.timestamp == kUnstamped ? std::nullopt : std::optional(event.timestamp),
+          retry_horizon == kNoIdHorizon ? std::nullopt : std::optional(retry_horizon)};
 }
 
 AppendError make_refusal(const NewEvent& event, const Error& error) {
@@ -31,13 +35,14 @@ AppendError make_refusal(const NewEvent& event, const Error& error) {
 }
 
 WriterError make_unbuffered_error(const NewEvent& event, const Error& error) {
-  return make_writer_error({make_failed_event(make_event_view(event), make_refusal(event, error))});
+  return make_writer_error(
+      {make_failed_event(make_event_view(event), make_refusal(event, error), get_retry_horizon(event))});
 }
 
 void keep_outcome_unknown(AppendError& error) {
-  // With the last two, a keeper has looked the operation id up.
+  // With the last three, a keeper has looked the operation id up.
   if (error.code == ErrorCode::kOutcomeUnknown || error.code == ErrorCode::kOperationIdConflict ||
-      error.code == ErrorCode::kOutsideAcceptanceWindow) {
+      error.code == ErrorCode::kOutsideAcceptanceWindow || error.code == ErrorCode::kExpired) {
     return;
   }
   error = make_append_error(error, {.unanswered_attempt_count = 1}, error.operation_id);

@@ -13,7 +13,7 @@ namespace storylog::client {
 
 // Requires at least one event.
 WriterError make_writer_error(std::vector<FailedEvent> events);
-FailedEvent make_failed_event(const EventView& event, AppendError error);
+FailedEvent make_failed_event(const EventView& event, AppendError error, Timestamp retry_horizon);
 // These describe the failure of an event that was never buffered.
 AppendError make_refusal(const NewEvent& event, const Error& error);
 WriterError make_unbuffered_error(const NewEvent& event, const Error& error);

@@ -70,6 +70,11 @@ Result<void> check_segments(const std::vector<std::shared_ptr<client::SpoolLog>>
   return {};
 }
 
+// Returns whether events of the spool were lost, or may have been.
+bool reports_loss(const Error& error) {
+  return error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kOutcomeUnknown;
+}
+
 // The threads on which a client syncs its spools in the background, so that a slow disk does not block its loop.
 struct SyncPool {
   static constexpr uint64_t kObjectId = 0;  // allocate_object_id never returns it.
@@ -219,7 +224,7 @@ Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& rec
                                  : format_generated_id({std::chrono::system_clock::now() + clock_offset_.load(),
                                                         writer_id_, generated_id_count_++});
   view.operation_id = operation_id;
-  if (auto appended = last_log_->append_event(view); !appended) return appended;
+  if (auto appended = last_log_->append_event(view, client::get_retry_horizon(event)); !appended) return appended;
   end_offset_ = last_log_->get_end_offset();
   if (handle_ranges_.empty() || handle_ranges_.back().handle != handle) handle_ranges_.push_back({.handle = handle});
   handle_ranges_.back().end_offset = end_offset_;
@@ -443,7 +448,7 @@ void SpoolBuffer::finish_sync(const Result<void>& result) {
 void SpoolBuffer::record_sync_result(const Result<void>& result) {
   const std::lock_guard lock(mutex_);
   // The kernel reports a failed write only once, so a later success does not disprove a loss.
-  if (sync_error_ && sync_error_->code == ErrorCode::kDataLoss) return;
+  if (sync_error_ && (sync_error_->code == ErrorCode::kDataLoss || (result && reports_loss(*sync_error_)))) return;
   if (result) return sync_error_.reset();
   const Error error = add_error_context(result.error(), fmt::format("the spool of story {:?}", story_path_));
   if (!sync_error_ || sync_error_->code != error.code) print_notice(fmt::format("{}", error));
@@ -470,6 +475,7 @@ void SpoolBuffer::confirm_outage() {
     print_notice(fmt::format("the cluster is not acknowledging the events of story {:?}; they wait in the spool {}",
                              story_path_, directory_));
   }
+  for (const auto& log : list_own_logs()) log->limit_attempts();
   record_sync_result(sync_logs(list_own_logs()));
   for (const LogList& logs : {list_own_logs(), list_ended_logs()}) {
     if (const Result<void> checked = check_segments(logs); !checked) record_sync_result(checked);
@@ -505,7 +511,7 @@ void SpoolBuffer::handle_close() {
   queued_log_count -= std::exchange(queued_logs_, {}).size();
   {
     const std::lock_guard lock(mutex_);
-    if (sync_error_ && sync_error_->code == ErrorCode::kDataLoss) loop_->get_failure_log().add_loss(id_, *sync_error_);
+    if (sync_error_ && reports_loss(*sync_error_)) loop_->get_failure_log().add_loss(id_, *sync_error_);
   }
   has_timed_out_ = true;  // No append may wait for capacity any more.
   resolve_spooled_results(/*includes_futures=*/true);
@@ -538,7 +544,7 @@ void SpoolBuffer::log_failure(const client::SpooledEvent& event, const AppendErr
   HandleState& handle = *range->handle;
   if (handle.failure_bytes > options_.max_buffered_bytes) return;
   handle.failure_bytes += event.view.get_record_size() + sizeof(FailedEvent);
-  loop_->get_failure_log().add_failure(handle.id, client::make_failed_event(event.view, error));
+  loop_->get_failure_log().add_failure(handle.id, client::make_failed_event(event.view, error, event.retry_horizon));
 }
 
 // Requires `mutex_`.
@@ -600,7 +606,7 @@ void SpoolBuffer::handle_retry(const Error& error) {
 void SpoolBuffer::handle_skipped_data(const Error& error) {
   print_notice(fmt::format("{}", error));
   // Without `sender_`, the data is that of an ended writer, which counts only if it was removed since its listing.
-  if (!sender_ && (error.code != ErrorCode::kDataLoss || check_segments(list_ended_logs()))) return;
+  if (!sender_ && (!reports_loss(error) || check_segments(list_ended_logs()))) return;
   const std::lock_guard lock(mutex_);
   if (!sender_) {
     backlog_loss_ = error;

@@ -49,7 +49,7 @@ AddResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, Res
     if (auto opened = open_submission(); !opened) return AddError{client::make_unbuffered_error(event, opened.error())};
   }
   Submission& submission = submissions_.back();
-  submission.appends.push_back({std::move(receiver), timeout});
+  submission.appends.push_back({std::move(receiver), timeout, client::get_retry_horizon(event)});
   append_event_record(submission.records, view);
   submission.size_bytes += size_bytes;
   buffered_bytes_ += size_bytes;
@@ -157,8 +157,8 @@ Result<void> WriteBuffer::open_submission() {
 
 StoryWriter& WriteBuffer::get_writer() {
   if (writer_ != nullptr) return *writer_;
-  const auto on_failure = [this](const EventView& event, const AppendError& error) {
-    FailedEvent failure = client::make_failed_event(event, error);
+  const auto on_failure = [this](const EventView& event, const AppendError& error, Timestamp retry_horizon) {
+    FailedEvent failure = client::make_failed_event(event, error, retry_horizon);
     if (options_.is_ordered && is_retryable(error.code)) return unindexed_failures_.push_back(std::move(failure));
     log_failure(std::move(failure));
   };
@@ -250,7 +250,7 @@ void WriteBuffer::dispatch_events(Submission& submission, std::optional<Monotoni
     const auto on_result = [&submission, &append](AppendResult result) {
       submission.buffer->finish_append(submission, append, std::move(result));
     };
-    writer.append_valid_event(event, deadline.value_or(now + append.timeout), on_result,
+    writer.append_valid_event(event, append.retry_horizon, deadline.value_or(now + append.timeout), on_result,
                               !std::holds_alternative<AppendCallback>(append.receiver), tick_time);
   }
 }
@@ -285,8 +285,10 @@ void WriteBuffer::fail_remaining_events() {
       const std::string records = std::exchange(submission.records, {});
       for (const EventView event : EventRecords(records)) {
         const auto& [receiver, refusal] =
-            results.emplace_back(&append++->receiver, AppendError{error, std::string(event.operation_id)});
-        if (!std::holds_alternative<AppendCallback>(*receiver)) log_failure(client::make_failed_event(event, refusal));
+            results.emplace_back(&append->receiver, AppendError{error, std::string(event.operation_id)});
+        if (!std::holds_alternative<AppendCallback>(*receiver))
+          log_failure(client::make_failed_event(event, refusal, append->retry_horizon));
+        ++append;
         submission.is_sealed = true;
         ++submission.finished_count;
       }

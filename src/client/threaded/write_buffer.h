@@ -42,6 +42,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   struct BufferedAppend {
     ResultReceiver receiver;
     Duration timeout{};
+    Timestamp retry_horizon;
   };
 
   // The events of one hand-over. Once it is sealed, the loop uses its events without the lock.
@@ -108,9 +109,5 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::mutex unknown_id_mutex_;
   std::set<std::string> unknown_ids_;  // Of the resent events that an earlier attempt may have stored.
 };
-
-// Describes the failure of an event that was never buffered.
-AppendError make_refusal(const NewEvent& event, const Error& error);
-FailedEvent make_failed_event(const EventView& event, AppendError error);
 
 }  // namespace storylog

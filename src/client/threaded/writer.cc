@@ -1,6 +1,7 @@
 #include "client/threaded/client_thread.h"
 #include "client/threaded/event_buffer.h"
 #include "client/threaded/process_exit.h"
+#include "client/write/append_batch.h"
 #include "storylog/client.h"
 
 namespace storylog {
@@ -85,6 +86,8 @@ FlushResult Writer::resend(const std::vector<FailedEvent>& events) const {
     if (!failed->error.operation_id.empty()) event.operation_id = failed->error.operation_id;
     const auto completion = std::make_shared<Completion<AppendResult>>();
     const bool may_be_stored = failed->error.code == ErrorCode::kOutcomeUnknown;
+    // The time in a generated id must not expire an event that was never stored.
+    event.id_horizon = may_be_stored ? failed->id_horizon : failed->id_horizon.value_or(client::kNoIdHorizon);
     if (may_be_stored) buffer_->record_unknown_outcome(failed->error.operation_id, *completion);
     EventBuffer::ResultReceiver receiver = completion;
     const AddResult added = buffer_->add_event(event, receiver);

@@ -6,6 +6,15 @@ namespace storylog::client {
 
 const SharedBytes& AppendBatch::seal_records() { return sent_records = SharedBytes(std::exchange(open_records, {})); }
 
+std::map<uint32_t, Timestamp> AppendBatch::list_retry_horizons() const {
+  std::map<uint32_t, Timestamp> horizons;
+  for (uint32_t index = 0; index < appends.size(); ++index) {
+    if (appends[index].retry_horizon != kNoIdHorizon)
+      horizons.emplace_hint(horizons.end(), index, appends[index].retry_horizon);
+  }
+  return horizons;
+}
+
 AppendBatch AppendBatch::take_tail(size_t max_bytes, size_t max_count, uint64_t tail_id) {
   const std::string_view records = get_records();
   size_t head_bytes = 0;

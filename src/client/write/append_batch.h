@@ -1,6 +1,7 @@
 // The forms that an event takes inside a StoryWriter.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -15,6 +16,9 @@ namespace storylog::client {
 
 // An event with an unanswered attempt is retried for this long after its deadline, to obtain a definitive outcome.
 constexpr Duration kOutcomeGracePeriod = 250ms;
+
+// The id horizon of an event that no earlier call can have stored.
+constexpr Timestamp kNoIdHorizon = Timestamp::max();
 
 // One instant on two clocks. Keepers enforce `cluster_time`; `local_time` only decides when to stop retrying.
 struct AppendDeadline {
@@ -33,6 +37,8 @@ struct DeliveryState {
   Timestamp id_horizon;                   // See AppendRequest. No unanswered attempt stores the event below it.
   Timestamp min_timestamp;                // See AppendRequest. The lowest one of the unanswered attempts.
 
+  // No unanswered attempt gives an event a keeper stamp below the result.
+  Timestamp get_lowest_stamp() const { return std::max(id_horizon, min_timestamp); }
   bool has_expired(MonotonicTime now) const {
     return now >= deadline.local_time + (unanswered_attempt_count > 0 ? kOutcomeGracePeriod : 0ms);
   }
@@ -58,6 +64,7 @@ struct PendingAppend {
   bool reports_failure = false;
   // The writer generated the id, so no other client can send it before the result is reported.
   bool has_own_id = false;
+  Timestamp retry_horizon = kNoIdHorizon;  // See AppendRequest.
 };
 
 // An event that waits outside a batch.
@@ -91,6 +98,8 @@ struct AppendBatch {
 
   std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
   const SharedBytes& seal_records();
+  // Returns AppendRequest::retry_horizons.
+  std::map<uint32_t, Timestamp> list_retry_horizons() const;
   // Moves the events beyond `max_bytes` or `max_count`, except the first one, to a new batch. Neither batch is sealed
   // afterwards.
   AppendBatch take_tail(size_t max_bytes, size_t max_count, uint64_t tail_id);

@@ -2,6 +2,7 @@
 
 #include "core/logging.h"
 #include "core/time_validation.h"
+#include "schema/id_record.h"
 
 namespace storylog::client {
 
@@ -15,6 +16,13 @@ AppendResult make_append_result(AppendStatus status, Timestamp timestamp, std::s
                                   "operation_id {:?} belongs to an event with different content, stored at {}",
                                   operation_id, timestamp),
                        operation_id, timestamp};
+  }
+  if (status == AppendStatus::kIdExpired) {
+    return AppendError{make_error(ErrorCode::kExpired,
+                                  "an earlier attempt may have stored operation_id {:?}, but the story's retention has "
+                                  "dropped the ids of that time; to store the event anyway, append it with a new id",
+                                  operation_id),
+                       operation_id};
   }
   STORYLOG_CHECK(status != AppendStatus::kDeadlinePassed);
   const std::string_view cause =
@@ -50,6 +58,15 @@ AppendError make_lost_attempt_error(AppendError refusal, Timestamp lost_through)
 Error make_lost_original_error(Timestamp timestamp, const std::string& operation_id) {
   return make_error(ErrorCode::kDataLoss, "operation_id {:?} may belong to an event in the unreadable range at {}",
                     operation_id, timestamp);
+}
+
+Timestamp get_retry_horizon(const NewEvent& event) {
+  if (event.id_horizon || !event.operation_id) return event.id_horizon.value_or(kNoIdHorizon);
+  const std::optional<GeneratedId> id = parse_generated_id(*event.operation_id);
+  if (!id) return kNoIdHorizon;
+  // The caller may have made the id up, so its time can have any value.
+  const Timestamp horizon = std::max(id->time, Timestamp() + kMaxIdLead) - kMaxIdLead;
+  return std::min(horizon, event.timestamp.value_or(kNoIdHorizon));
 }
 
 Result<void> validate_append(const NewEvent& event, Duration timeout) {

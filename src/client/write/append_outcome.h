@@ -27,6 +27,9 @@ Error make_lost_original_error(Timestamp timestamp, const std::string& operation
 // Checks `event` and `timeout` against the limits of an append.
 Result<void> validate_append(const NewEvent& event, Duration timeout);
 
+// Returns the lowest time at which an earlier call may have stored `event`, or kNoIdHorizon if that is unknown.
+Timestamp get_retry_horizon(const NewEvent& event);
+
 // The operation id is empty if it is to be generated.
 inline EventView make_event_view(const NewEvent& event) {
   return {event.timestamp.value_or(kUnstamped), event.operation_id.value_or(""), event.kind, event.run_id,

@@ -19,10 +19,10 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
   size_t outcome_count = 0;
   for (const AppendOutcome& outcome : reply.outcomes) {
     const AppendStatus status = outcome.status;
-    const bool is_valid = (status >= AppendStatus::kStored && status <= AppendStatus::kOriginalLost) ||
-                          (status == AppendStatus::kClaimRefused && reply.claim_refusal) ||
-                          (status == AppendStatus::kRefused && reply.refusal) ||
-                          (status == AppendStatus::kDeferred && reply.deferral);
+    const bool is_valid =
+        (status >= AppendStatus::kStored && status <= AppendStatus::kOriginalLost) ||
+        status == AppendStatus::kIdExpired || (status == AppendStatus::kClaimRefused && reply.claim_refusal) ||
+        (status == AppendStatus::kRefused && reply.refusal) || (status == AppendStatus::kDeferred && reply.deferral);
     if (!is_valid) return false;
     outcome_count += outcome.count;
   }
@@ -199,6 +199,8 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   }
   batch.delivery.min_timestamp = std::min(batch.delivery.min_timestamp, request.min_timestamp);
   request.id_horizon = batch.delivery.id_horizon;
+  request.retry_horizons = batch.list_retry_horizons();
+  owner_.handle_attempt(batch.delivery);
 
   const SharedBytes attachment = compressor_.encode_batch(batch, request, now);
   batch.sequence = last_sequence_ = request.sequence;

@@ -26,8 +26,10 @@ class ShardSender {
     // Returns the tick of the last reply that was passed to handle_outcomes.
     virtual Duration get_tick() const = 0;
     virtual bool is_stopped() const = 0;  // No further request may be sent.
-    // The outcomes of `reply` cover exactly the events of `batch`, and none is above kOriginalLost. `timeout_error` is
-    // set if any is kDeadlinePassed.
+    // Precedes each request. It must not use a sender.
+    virtual void handle_attempt(const DeliveryState& delivery) = 0;
+    // The outcomes of `reply` cover exactly the events of `batch`, and none is a refusal or a deferral. `timeout_error`
+    // is set if any is kDeadlinePassed.
     virtual void handle_outcomes(AppendBatch batch, const AppendReply& reply,
                                  const std::optional<Error>& timeout_error) = 0;
     virtual void handle_failure(AppendBatch batch, const Error& error) = 0;

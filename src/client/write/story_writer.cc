@@ -67,20 +67,21 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     const EventView view = client::make_event_view(event);
     const Result<void> valid = client::validate_append(event, timeout);
     if (valid) {
-      return append_valid_event(view, runtime_.get_monotonic_time() + timeout, std::move(callback), false,
-                                get_next_tick_time(timeout));
+      return append_valid_event(view, client::get_retry_horizon(event), runtime_.get_monotonic_time() + timeout,
+                                std::move(callback), false, get_next_tick_time(timeout));
     }
     PendingAppend append{std::string(view.operation_id), std::move(callback)};
     fail_append(append, view, valid.error(), {});
   }
 
-  void append_valid_event(const EventView& view, MonotonicTime deadline, AppendCallback&& callback,
-                          bool reports_failure, TickTime tick_time) {
+  void append_valid_event(const EventView& view, Timestamp retry_horizon, MonotonicTime deadline,
+                          AppendCallback&& callback, bool reports_failure, TickTime tick_time) {
     PendingAppend append{.operation_id = std::string(view.operation_id),
                          .callback = std::move(callback),
                          .size_bytes = static_cast<uint32_t>(view.get_record_size()),
                          .is_keeper_stamped = view.timestamp == kUnstamped,
-                         .reports_failure = reports_failure};
+                         .reports_failure = reports_failure,
+                         .retry_horizon = retry_horizon};
     pending_bytes_ += append.size_bytes;
     if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
@@ -353,6 +354,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   Duration get_tick() const override { return tick_; }
   bool is_stopped() const override { return is_stopped_; }
 
+  void handle_attempt(const DeliveryState& delivery) override {
+    if (options_.on_attempt) options_.on_attempt(delivery.get_lowest_stamp());
+  }
+
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {
     // Without successors, the story was deleted, and the sender's own shard ends too.
     if (!end.successors.empty()) replace_shard(id_owner, end.successors);
@@ -383,7 +388,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
           retry_future_event(make_held_event(*record, std::move(*append), batch.delivery));
         } else if (outcome.status == AppendStatus::kConflict && has_unanswered_attempt &&
                    timestamp < batch.delivery.id_horizon) {
-          finish_append(*append, *record, client::make_unsettled_conflict_error(timestamp, append->operation_id));
+          finish_append(*append, *record, client::make_unsettled_conflict_error(timestamp, append->operation_id),
+                        batch.delivery);
         } else if (outcome.status == AppendStatus::kOriginalLost) {
           fail_append(*append, *record, client::make_lost_original_error(timestamp, append->operation_id),
                       batch.delivery);
@@ -419,7 +425,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (!result && delivery.unanswered_attempt_count > 0 &&
         reply.lost_through > std::max(delivery.id_horizon, Timestamp()))
       result = client::make_lost_attempt_error(result.error(), reply.lost_through);
-    finish_append(append, event, std::move(result));
+    finish_append(append, event, std::move(result), delivery);
   }
 
   // The unanswered attempt may be accepted once the window reaches the event's timestamp, so the refusal is not
@@ -436,12 +442,18 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void fail_append(PendingAppend& append, const EventView& event, const Error& error, const DeliveryState& delivery) {
-    finish_append(append, event, make_append_error(error, delivery, std::move(append.operation_id)));
+    finish_append(append, event, make_append_error(error, delivery, std::move(append.operation_id)), delivery);
   }
 
   // `event` is used only if `result` is an error.
-  void finish_append(PendingAppend& append, const EventView& event, AppendResult&& result) {
-    if (!result && append.reports_failure) options_.on_failure(event, result.error());
+  void finish_append(PendingAppend& append, const EventView& event, AppendResult&& result,
+                     const DeliveryState& delivery) {
+    if (!result && append.reports_failure) {
+      Timestamp horizon = append.retry_horizon;
+      if (result.error().code == ErrorCode::kOutcomeUnknown)
+        horizon = std::min(horizon, append.is_keeper_stamped ? delivery.get_lowest_stamp() : event.timestamp);
+      options_.on_failure(event, result.error(), horizon);
+    }
     if (!result && !is_cancelled_ && options_.should_stop && options_.should_stop(result.error().code)) {
       is_stopped_ = true;
       cancellation_error_.message = "the append was cancelled, because another event of its writer failed";
@@ -497,9 +509,9 @@ void StoryWriter::append_event(const NewEvent& event, Duration timeout, AppendCa
   implementation_->append_event(event, timeout, std::move(callback));
 }
 
-void StoryWriter::append_valid_event(const EventView& event, MonotonicTime deadline, AppendCallback callback,
-                                     bool reports_failure, TickTime tick_time) {
-  implementation_->append_valid_event(event, deadline, std::move(callback), reports_failure, tick_time);
+void StoryWriter::append_valid_event(const EventView& event, Timestamp retry_horizon, MonotonicTime deadline,
+                                     AppendCallback callback, bool reports_failure, TickTime tick_time) {
+  implementation_->append_valid_event(event, retry_horizon, deadline, std::move(callback), reports_failure, tick_time);
 }
 
 TickTime StoryWriter::get_next_tick_time(Duration timeout) const {

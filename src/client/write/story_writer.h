@@ -16,8 +16,9 @@ struct StoryWriterOptions {
   Duration timeout = 10s;       // From each append until its deadline. At most 5 minutes.
   bool is_registry = false;     // The path is "CHRONICLE/". Only coordinators write to a registry story.
   bool waits_for_tick = false;  // Small batches are sent at the tick of a busy keeper. See flush_events.
-  // Receives each failed event whose append has `reports_failure`, before its callback. It must not use the writer.
-  std::function<void(const EventView&, const AppendError&)> on_failure;
+  // Receives each failed event whose append has `reports_failure`, before its callback, with the horizon for its
+  // next call. It must not use the writer.
+  std::function<void(const EventView&, const AppendError&, Timestamp retry_horizon)> on_failure;
   std::optional<Timestamp> required_ids_from;     // See AppendRequest.
   Duration required_retention{};                  // See AppendRequest.
   std::optional<uint64_t> checked_change_count;   // See AppendRequest.
@@ -30,6 +31,8 @@ struct StoryWriterOptions {
   // as for `should_stop`. It must not use the writer.
   std::function<bool(StoryId)> accept_story;
   bool waits_for_reopening = false;  // See AppendRequest.
+  // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`. It must not use the writer.
+  std::function<void(Timestamp lowest_stamp)> on_attempt;
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.
@@ -44,9 +47,10 @@ class StoryWriter {
   void append_event(const NewEvent& event, AppendCallback callback);
   // Overrides the timeout of the options for this event.
   void append_event(const NewEvent& event, Duration timeout, AppendCallback callback);
-  // Requires that validate_append has accepted the event. An empty operation id is generated.
-  void append_valid_event(const EventView& event, MonotonicTime deadline, AppendCallback callback, bool reports_failure,
-                          client::TickTime tick_time);
+  // Requires that validate_append has accepted the event. An empty operation id is generated. `retry_horizon` is
+  // as get_retry_horizon returns it.
+  void append_valid_event(const EventView& event, Timestamp retry_horizon, MonotonicTime deadline,
+                          AppendCallback callback, bool reports_failure, client::TickTime tick_time);
 
   // Returns the tick for which append_event would hold a keeper-stamped event.
   client::TickTime get_next_tick_time(Duration timeout) const;

@@ -200,12 +200,17 @@ bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition
 
 AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                             Proposer& proposer) const {
+  const auto horizon = call_.request.retry_horizons.find(static_cast<uint32_t>(index));
+  const bool may_be_dropped =
+      horizon != call_.request.retry_horizons.end() && horizon->second < id_check_.get_min_id_horizon(shard);
   if (const IdRecord* original = find_original(shard, index)) {
     if (original->content_checksum == kLostContentChecksum)
       return {AppendStatus::kOriginalLost, 1, original->timestamp};
     const bool has_same_content = original->content_checksum == compute_content_checksum(events_[index]);
-    return {has_same_content ? AppendStatus::kDuplicate : AppendStatus::kConflict, 1, original->timestamp};
+    if (has_same_content || !may_be_dropped)
+      return {has_same_content ? AppendStatus::kDuplicate : AppendStatus::kConflict, 1, original->timestamp};
   }
+  if (may_be_dropped) return {AppendStatus::kIdExpired};
   if (bounds.cluster_time > call_.request.deadline) return {AppendStatus::kDeadlinePassed};
   EventView stored_event = events_[index];
   if (stored_event.timestamp == kUnstamped) {

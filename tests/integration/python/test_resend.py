@@ -1,6 +1,7 @@
 """Writers without a spool during an outage."""
 
-import contextlib
+import asyncio
+import json
 import signal
 import socket
 import subprocess
@@ -10,7 +11,8 @@ import time
 import pytest
 
 import storylog
-from support.waiting import wait_until
+import storylog.aio
+from support.retention import drop_operation_ids
 
 # Only event 0 has an unanswered attempt, because the keepers are killed before the others are appended.
 INTERRUPTED_WRITER = """
@@ -30,7 +32,10 @@ try:
 except storylog.OutcomeUnknownError as error:
     print(*(event.operation_id for event in error.failed_events))
     writer.resend(error.failed_events)
+try:
     writer.flush()
+except storylog.ExpiredError as error:
+    print("expired:", *(event.operation_id for event in error.failed_events))
 """
 
 
@@ -80,28 +85,41 @@ def test_later_events_fail_with_one_whose_id_horizon_has_expired(cluster):
                 assert process.stdout.readline() == "waiting\n"
                 process.send_signal(signal.SIGSTOP)
                 cluster.run_local_command("start")
-                original = story.append("", operation_id="probe", timeout=60)
-                # The leader knows of the expiry once it stores the id again.
-                wait_until(lambda: story.append("", operation_id="probe", timeout=60).timestamp > original.timestamp)
-                client.admin().set_retention("lab/run", 3600)
+                drop_operation_ids(client, "lab/run")
                 process.send_signal(signal.SIGCONT)
-                failed_ids = process.communicate("\n", timeout=120)[0].split()
+                output = process.communicate("\n", timeout=120)[0].split()
             finally:
                 process.kill()
-        assert [event.json() for event in story.replay(kinds="step", wait=60, timeout=60).events] == list(range(4))
-        assert failed_ids == [f"step-{step}" for step in range(4)]
+        assert [event.json() for event in story.replay(kinds="step", wait=60, timeout=60).events] == [1, 2, 3]
+        assert output == [*(f"step-{step}" for step in range(4)), "expired:", "step-0"]
 
 
-EXPIRED_ID_MARK = pytest.mark.xfail(reason="an id expires with its event", raises=AssertionError, strict=True)
+def resend_blocking(endpoint, failed_events, **options):
+    with storylog.connect(endpoint, timeout=60) as client, client.story("lab/run").writer(**options) as writer:
+        writer.resend(failed_events)
+        writer.append(2, kind="step")
 
 
-@pytest.mark.parametrize("expires_first_event", [False, pytest.param(True, marks=EXPIRED_ID_MARK)])
-def test_resend_stores_no_event_again_after_a_later_one(cluster, signal_keepers, expires_first_event):
+def resend_with_asyncio(endpoint, failed_events):
+    async def resend_events():
+        async with await storylog.aio.connect(endpoint) as client, client.story("lab/run").writer() as writer:
+            await writer.resend(failed_events)
+            await writer.append(2, kind="step")
+
+    asyncio.run(resend_events())
+
+
+@pytest.mark.parametrize(
+    ("expires_first_event", "interface"), [(False, "blocking"), (True, "blocking"), (True, "asyncio"), (True, "spool")]
+)
+def test_resend_stores_no_event_again_after_a_later_one(
+    cluster, signal_keepers, tmp_path, expires_first_event, interface
+):
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         client.admin().create_story("lab/run", retention=3600)
         story = client.story("lab/run")
         story.append("opens the connection")
-        writer = story.writer(timeout=5)
+        writer = story.writer(timeout=2)
         signal_keepers(signal.SIGSTOP)
         for step in range(2):
             writer.append(step, kind="step", operation_id=f"step-{step}")
@@ -110,20 +128,37 @@ def test_resend_stores_no_event_again_after_a_later_one(cluster, signal_keepers,
         signal_keepers(signal.SIGCONT)
 
         # The direct appends leave the story as if the unanswered attempts had stored both events.
-        story.append(0, kind="step", operation_id="step-0")
+        story.append(0, kind="step", operation_id="step-0", timeout=60)
         if expires_first_event:
-            original = story.append("", operation_id="probe")
-            client.admin().set_retention("lab/run", 1)
-            wait_until(lambda: story.append("", operation_id="probe").timestamp > original.timestamp)
-            client.admin().set_retention("lab/run", 3600)
+            drop_operation_ids(client, "lab/run")
         story.append(1, kind="step", operation_id="step-1")
 
-        writer = story.writer(timeout=60)
-        writer.resend(failure.value.failed_events)
-        with contextlib.suppress(storylog.OutcomeUnknownError):  # A valid result for the expired event.
-            writer.flush()
+        expired_events = []
+        try:
+            if interface == "asyncio":
+                resend_with_asyncio(cluster.endpoint, failure.value.failed_events)
+            else:
+                spool = tmp_path / "spool" if interface == "spool" else None
+                resend_blocking(cluster.endpoint, failure.value.failed_events, spool_directory=spool)
+        except storylog.ExpiredError as error:
+            expired_events = error.failed_events
+        assert [event.operation_id for event in expired_events] == ["step-0"] * expires_first_event
+        if expires_first_event:
+            with pytest.raises(storylog.ExpiredError, match="earlier attempt may have stored"), writer:
+                writer.resend(expired_events)
         steps = [event.json() for event in story.replay(kinds="step", wait=60, timeout=60).events]
-        assert steps == ([1] if expires_first_event else [0, 1])
+        assert steps == ([1, 2] if expires_first_event else [0, 1, 2])
+
+
+@pytest.mark.parametrize("has_spool", [False, True])
+def test_the_append_command_refuses_a_generated_id_that_was_dropped(cluster, tmp_path, has_spool):
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        operation_id = client.story("lab/run").append("first").operation_id
+        drop_operation_ids(client, "lab/run")
+    lines = [json.dumps(event) for event in ({"payload": "first", "operation_id": operation_id}, {"payload": "next"})]
+    arguments = ["append", "lab/run", "--file=-"] + [f"--spool-directory={tmp_path / 'spool'}"] * has_spool
+    result = cluster.run_client_command(*arguments, stdin="\n".join(lines).encode(), expected_status=1)
+    assert [record.get("error") for record in result.records] == ["EXPIRED", None]
 
 
 def test_a_wait_names_its_events(cluster, signal_keepers, capfd):

@@ -22,6 +22,7 @@ import pytest
 
 import storylog
 from support.cli import run_storylog
+from support.retention import drop_operation_ids
 from support.waiting import wait_until
 
 FRAME_MAGIC = b"\xf5SEV"
@@ -84,6 +85,10 @@ def flush_spool(shared_cluster, spool):
     )
 
 
+def list_remaining_files(spool):
+    return [path for path in spool.iterdir() if path.suffix != ".done"]
+
+
 def make_events(*bounds):
     return [{"payload": index} for index in range(*bounds)]
 
@@ -103,7 +108,7 @@ def test_a_job_that_starts_and_ends_during_an_outage_names_its_spool(
     assert run_storylog(*arguments, expected_status=1).records[0]["error"] == "UNAVAILABLE"
     assert flush_spool().record["stored_count"] == 1000
     assert read_values(story) == list(range(1000))
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
 
 
 def test_a_job_without_an_outage_leaves_no_file(start_job, shared_cluster, spool, story):
@@ -189,7 +194,7 @@ def test_a_writer_outlasts_its_timeout_and_its_buffer(cluster, spool):
         cluster.run_local_command("start")
         assert future.result().timestamp < writer.append(5000).result().timestamp
         assert read_values(story) == list(range(5001))
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
 
 
 def test_a_torn_last_record_is_ignored(leave_events, story, spool, flush_spool):
@@ -199,7 +204,7 @@ def test_a_torn_last_record_is_ignored(leave_events, story, spool, flush_spool):
     segment.write_bytes(content + content[content.rindex(FRAME_MAGIC) : -3])  # An append that never returned.
     flush_spool()
     assert read_values(story) == list(range(10))
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
 
 
 def flip_bit(path, index, mask=1):
@@ -235,7 +240,7 @@ def test_damage_to_the_synced_end_is_reported(leave_events, story, spool, flush_
     assert (error["error"], report["stored_count"]) == ("DATA_LOSS", intact_count)
     if intact_count:
         assert [event.payload for event in story.replay().events] == payloads[:intact_count]
-    assert {path.suffix for path in spool.iterdir()} == {".damaged"}
+    assert {path.suffix for path in list_remaining_files(spool)} == {".damaged"}
     flush_spool()
 
 
@@ -244,10 +249,10 @@ def test_damage_to_the_synced_end_is_reported(leave_events, story, spool, flush_
     [
         *(functools.partial(flip_bit, index=index) for index in (0, 7, 8, 16, 24, 32, -1)),
         lambda header: header.write_bytes(b"x" * header.stat().st_size),
-        lambda header: os.truncate(header, 0),
+        lambda header: os.truncate(header, 20),
         os.unlink,
     ],
-    ids=["magic", "version", "checksum", "id", "sent", "synced", "path", "overwritten", "emptied", "removed"],
+    ids=["magic", "version", "checksum", "id", "sent", "synced", "path", "overwritten", "truncated", "removed"],
 )
 def test_a_damaged_header_is_reported_and_blocks_no_event(leave_events, story, spool, flush_spool, damage_header):
     leave_events({story.path: make_events(100)})
@@ -270,7 +275,56 @@ def test_the_empty_files_of_a_power_loss_are_not_damage(start_job, shared_cluste
     for path in spool.iterdir():
         os.truncate(path, 0)
     flush_spool()
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
+
+
+@pytest.mark.parametrize("keeps_size", [False, True])
+def test_a_power_loss_that_keeps_only_the_segment_is_not_damage(
+    start_job, shared_cluster, story, spool, flush_spool, keeps_size
+):
+    assert start_job(shared_cluster.endpoint, "writer.append(0).result(); writer.append(1); os._exit(0)").wait() == 0
+    (header,) = spool.glob("*.spool")
+    header.write_bytes(bytes(header.stat().st_size * keeps_size))
+    flush_spool()
+    assert read_values(story) == [0, 1]
+    assert not list_remaining_files(spool)
+
+
+@pytest.mark.parametrize("has_noticed_outage", [False, True])
+def test_a_spool_does_not_store_an_expired_event_again(
+    cluster, signal_keepers, start_job, story, spool, has_noticed_outage
+):
+    body = f"""
+        writer.append("opens the connection").result()
+        input("connected\\n")
+        writer.append(0, kind="step", operation_id="step-0")
+        if {has_noticed_outage}:
+            writer.flush()
+            writer.append(1, kind="step")
+        os._exit(0)
+    """
+    job = start_job(cluster.endpoint, body)
+    assert job.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    job.communicate("\n")
+    signal_keepers(signal.SIGCONT)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        # The direct append leaves the story as if the unanswered attempt had stored the event.
+        client.story(story.path).append(0, kind="step", operation_id="step-0", timeout=60)
+        drop_operation_ids(client, story.path)
+        *errors, report = cluster.run_client_command("spool", "flush", "--directory", spool, expected_status=1).records
+        assert [error["error"] for error in errors] == ["EXPIRED"]
+        assert (report["stored_count"], report["refused_count"]) == (has_noticed_outage, 1)
+        (refusal_path,) = list_remaining_files(spool)
+        assert json.loads(refusal_path.read_text())["event"]["operation_id"] == "step-0"
+        steps = client.story(story.path).replay(kinds="step", wait=60, timeout=60).events
+        assert [event.json() for event in steps] == [1] * has_noticed_outage
+
+
+def test_events_that_were_never_sent_outlast_the_retention(client, leave_events, story, flush_spool):
+    leave_events({story.path: make_events(3)})
+    drop_operation_ids(client, story.path)
+    assert flush_spool().record["stored_count"] == 3
 
 
 def test_an_outdated_header_does_not_make_sent_segments_missing(start_job, cluster, spool, story):
@@ -291,7 +345,7 @@ def test_an_outdated_header_does_not_make_sent_segments_missing(start_job, clust
     assert job.wait() == 0
     header.write_bytes(synced_content)  # A power loss can undo the later writes, and keep the removal of a segment.
     assert cluster.run_client_command("spool", "flush", "--directory", spool).record["stored_count"] == 0
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
 
 
 def test_damage_is_reported_and_spares_the_other_events(leave_events, story, spool, flush_spool):
@@ -301,7 +355,7 @@ def test_damage_is_reported_and_spares_the_other_events(leave_events, story, spo
     segment.write_bytes(content)
     assert flush_spool(expected_status=1).records[0]["error"] == "DATA_LOSS"
     assert read_values(story) == [["first"], ["third"]]
-    assert [path.read_bytes() for path in spool.iterdir()] == [content]
+    assert [path.read_bytes() for path in list_remaining_files(spool)] == [content]
 
 
 def test_refused_events_are_kept_and_do_not_block_the_others(leave_events, story, spool, flush_spool, shared_cluster):
@@ -309,7 +363,7 @@ def test_refused_events_are_kept_and_do_not_block_the_others(leave_events, story
     refused_events = [{"payload": b"\xff", "operation_id": "taken"}, {"payload": 2, "timestamp": 1}]
     leave_events({story.path: [*refused_events, {"payload": 1}]})
     assert flush_spool(expected_status=4).records[-1]["refused_count"] == 2
-    (path,) = spool.iterdir()
+    (path,) = list_remaining_files(spool)
     conflict, late = map(json.loads, path.read_text().splitlines())
     assert (conflict["error"], conflict["event"]["payload_base64"]) == ("OPERATION_ID_CONFLICT", "/w==")
     shared_cluster.append_events(story.path, [late["event"] | {"timestamp": None}])
@@ -452,7 +506,7 @@ def test_an_outage_with_many_stories_can_exceed_the_soft_descriptor_limit(start_
 
 def test_a_sent_spool_is_closed_with_its_last_writer(story, spool):
     story.writer(spool_directory=spool).append(0).result()
-    wait_until(lambda: not list(spool.iterdir()), timeout_seconds=9)  # With a writer, it stays open for 10 s.
+    wait_until(lambda: not list_remaining_files(spool), timeout_seconds=9)  # With a writer, it stays open for 10 s.
 
 
 def test_a_full_spool_refuses_events_after_the_timeout(unreachable_endpoint, story, spool, flush_spool):
@@ -535,7 +589,7 @@ def test_the_append_command_spools_and_then_sends_the_backlog(unreachable_endpoi
     records.append(shared_cluster.run_client_command(*arguments, "70000").record)
     assert "timestamp" in records[-1]
     assert [event.operation_id for event in story.replay().events] == [record["operation_id"] for record in records]
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
 
 
 def test_flush_removes_only_the_unrenamed_headers_of_ended_writers(spool, flush_spool):
@@ -618,7 +672,7 @@ def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, 
             call()
         except storylog.StorylogError as error:
             error_codes.append(error.code)
-    assert error_codes == ["DATA_LOSS", "DATA_LOSS"]
+    assert error_codes == ["OUTCOME_UNKNOWN", "OUTCOME_UNKNOWN"]
 
 
 @pytest.mark.parametrize("outlasts_outage", [True, False])
@@ -644,7 +698,7 @@ def test_writers_of_a_client_and_ended_writers_alternate_in_order(cluster, leave
     with storylog.connect(cluster.endpoint) as client:
         assert client.flush_spool(spool, timeout=60).stored_count == (0 if outlasts_outage else 7)
         assert read_values(client.story("lab/run")) == list(range(8))
-    assert not list(spool.iterdir())
+    assert not list_remaining_files(spool)
 
 
 @pytest.mark.parametrize("writer_count", [10, 80])

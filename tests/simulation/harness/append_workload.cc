@@ -2,6 +2,7 @@
 
 #include <span>
 
+#include "client/write/append_outcome.h"
 #include "core/coverage.h"
 #include "core/logging.h"
 
@@ -30,7 +31,14 @@ AppendWorkload::AppendWorkload(ClientContext& client)
 }
 
 AppendWorkload::Writer AppendWorkload::create_writer(const std::string& story) {
-  const StoryWriterOptions options{.is_ordered = random_.draw_bool(0.8), .waits_for_tick = random_.draw_bool(0.7)};
+  const auto on_failure = [this](const EventView& event, const AppendError&, Timestamp retry_horizon) {
+    const auto entry =
+        retry_horizons_.try_emplace({std::string(event.operation_id), compute_hash64(event.payload)}, retry_horizon)
+            .first;
+    entry->second = std::min(entry->second, retry_horizon);
+  };
+  const StoryWriterOptions options{
+      .is_ordered = random_.draw_bool(0.8), .waits_for_tick = random_.draw_bool(0.7), .on_failure = on_failure};
   return {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
           .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
 }
@@ -166,7 +174,6 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload,
   AppendCall& call = history_.appends.emplace_back(std::move(request));
   client_.state.payloads.push_back(payload);
   Writer& writer = racing_writer != nullptr ? *racing_writer : writers_.at(call.story);
-  const Timestamp call_time = client_.simulator.get_time();
   call.content.payload_hash = compute_hash64(payload);
   call.ordered_writer = writer.ordered_writer;
   call.seen_through = client_.seen_through;
@@ -178,23 +185,52 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload,
         client_.session.estimate_cluster_time() + random_.draw_duration({-max_offset, max_offset}));
   }
 
-  NewEvent event{.payload = payload,
+  submit_call(history_.appends.size() - 1, std::nullopt, writer);
+  if (history_.appends.size() % kAppendsPerFlush == 0) writers_.begin()->second.writer->flush_events();
+}
+
+void AppendWorkload::submit_call(size_t call_index, std::optional<Timestamp> id_horizon, Writer& writer) {
+  AppendCall& call = history_.appends[call_index];
+  NewEvent event{.payload = client_.state.payloads[call_index],
                  .kind = call.content.kind,
                  .run_id = call.content.run_id,
-                 .timestamp = call.supplied_timestamp};
+                 .timestamp = call.supplied_timestamp,
+                 .id_horizon = id_horizon};
   if (!call.operation_id.empty()) event.operation_id = call.operation_id;
   ++pending_append_count_;
   const auto timeout = random_.draw_choice<Duration>({20ms, 300ms, 2s, 10s, 10s});
-  writer.writer->append_event(event, timeout, [this, &call, &writer, call_time](const AppendResult& result) {
+  const auto on_result = [this, &call, &writer, call_index,
+                          call_time = client_.simulator.get_time()](const AppendResult& result) {
     --pending_append_count_;
     if (result && !result->duplicate)
       writer.acknowledged_call_time = std::max(writer.acknowledged_call_time, call_time);
     record_result(call, result);
+    if (!result && result.error().code == ErrorCode::kOutcomeUnknown && random_.draw_bool(0.7))
+      schedule_resend(call_index, writer);
+  };
+  writer.writer->append_valid_event(client::make_event_view(event), client::get_retry_horizon(event),
+                                    client_.session.get_runtime().get_monotonic_time() + timeout, on_result,
+                                    /*reports_failure=*/true, writer.writer->get_next_tick_time(timeout));
+}
+
+// The longer delays exceed a short retention.
+void AppendWorkload::schedule_resend(size_t call_index, Writer& writer) {
+  client_.session.schedule_task(random_.draw_choice<Duration>({0ms, 1s, 4s, 8s}), [this, call_index, &writer] {
+    if (client_.state.end_timestamp) return;
+    AppendCall& call = history_.appends[call_index];
+    call.is_resent = true;
+    call.ordered_writer = 0;  // The writer's later events were not held back.
+    submit_call(call_index, retry_horizons_.at({call.operation_id, call.content.payload_hash}), writer);
   });
-  if (history_.appends.size() % kAppendsPerFlush == 0) writers_.begin()->second.writer->flush_events();
 }
 
 void AppendWorkload::record_result(AppendCall& call, const AppendResult& result) {
+  if (call.is_resent && !result) {
+    call.resend_error = result.error();
+    STORYLOG_LOG(kDebug, "resend story={} id={} failed: {}", call.story, call.operation_id, *call.resend_error);
+    return;
+  }
+  if (call.is_resent) STORYLOG_COVER("workload.resend_acknowledged");
   call.return_time = client_.simulator.get_time();
   if (call.operation_id.empty()) call.operation_id = result ? result->operation_id : result.error().operation_id;
   if (!result) {

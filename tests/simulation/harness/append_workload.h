@@ -42,14 +42,17 @@ class AppendWorkload {
   void start_claim(const std::string& story, const std::string& operation_id);
   std::string draw_payload();
   void send_append(AppendCall request, const std::string& payload, Writer* racing_writer = nullptr);
+  void submit_call(size_t call_index, std::optional<Timestamp> id_horizon, Writer& writer);
+  void schedule_resend(size_t call_index, Writer& writer);
   void record_result(AppendCall& call, const AppendResult& result);
 
   ClientContext& client_;
   SeededRandom& random_;
   History& history_;
   std::map<std::string, Writer> writers_;
-  std::map<std::string, std::vector<Writer>> racing_writers_;  // By contended story.
-  std::map<std::string, ClaimOperation> claims_;               // By owner.
+  std::map<std::string, std::vector<Writer>> racing_writers_;             // By contended story.
+  std::map<std::string, ClaimOperation> claims_;                          // By owner.
+  std::map<std::pair<std::string, uint64_t>, Timestamp> retry_horizons_;  // Of failed events, by id and payload hash.
   size_t pending_append_count_ = 0;
   size_t story_counter_ = 0;
   WorkloadTimer timer_;

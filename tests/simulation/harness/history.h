@@ -47,6 +47,9 @@ struct AppendCall {
   std::optional<Error> error = Error{ErrorCode::kOutcomeUnknown, "the call did not return"};
   Timestamp timestamp;  // Of the acknowledgement, or of the conflicting event.
   bool is_duplicate = false;
+  // The event was appended again with its id horizon, as Writer::resend does. Only an acknowledgement replaces `error`.
+  bool is_resent = false;
+  std::optional<Error> resend_error;
 };
 
 struct ClaimOutcome {

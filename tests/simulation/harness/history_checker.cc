@@ -8,6 +8,7 @@
 
 #include "clock/saved_time.h"
 #include "core/format.h"
+#include "core/operation_id.h"
 #include "simulation/harness/lease_checker.h"
 
 namespace storylog::simulation {
@@ -180,17 +181,29 @@ class HistoryChecker {
             history_.recreated_stories.contains(event.story) || may_have_expired_before(*earlier, event);
         const bool has_two_calls =
             earlier->content != event.content || attempts_[event.content.payload_hash].size() > 1;
-        if ((has_two_calls && may_be_removed) || is_lost(*earlier)) continue;
+        // A story that was created again knows no ids of the deleted one.
+        const bool is_resent_to_new_story =
+            history_.recreated_stories.contains(event.story) &&
+            std::ranges::any_of(attempts_[event.content.payload_hash], &AppendCall::is_resent);
+        if ((has_two_calls && may_be_removed) || is_resent_to_new_story || is_lost(*earlier)) continue;
         report_violation("exactly once: {} repeats {}", describe_event(event), describe_event(*earlier));
       }
     }
   }
 
+  // Only a resend and a generated id have a horizon that a retention can pass.
+  bool may_be_dropped_id(const AppendCall& call, const Error& error) const {
+    return error.code == ErrorCode::kExpired && history_.retentions.contains(call.story) &&
+           (call.is_resent || is_generated_id(call.operation_id));
+  }
+
   void check_append(const AppendCall& call) {
     const StoredEvent expected = make_event(call);
     const StoredEvent* stored = find_event({call.story, call.operation_id}, call.timestamp);
+    if (call.resend_error && !may_be_dropped_id(call, *call.resend_error))
+      check_append_error(call.story, call.operation_id, *call.resend_error);
     if (call.error) {
-      check_append_error(call.story, call.operation_id, *call.error);
+      if (!may_be_dropped_id(call, *call.error)) check_append_error(call.story, call.operation_id, *call.error);
       if (call.error->code == ErrorCode::kOutsideAcceptanceWindow && !call.supplied_timestamp) {
         report_violation("error: id={} supplied no timestamp, but failed with {}", call.operation_id, *call.error);
       }

@@ -72,6 +72,27 @@ TEST_F(BacklogSenderTest, DoesNotSkipALogBecauseOfAnOutdatedCache) {
   EXPECT_EQ(events.size(), 1);
 }
 
+// Each attempt times out after 2 min, and the sender then restarts.
+TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSent) {
+  SpoolLog log(directory.get_path(), kStoryPath, 0);
+  LogSender log_sender(session, log, *this);
+  drops_request = [](const AppendRequest&) { return true; };
+  const Timestamp start_time = get_cluster_time();
+  for (const char* operation_id : {"sent", "unsent-1", "unsent-2"}) {
+    ASSERT_TRUE(log.append_event({kUnstamped, operation_id, "", "", "payload"}));
+    log_sender.flush_events();
+    simulator.run_for(3min);
+  }
+  requests.clear();
+  drops_request = {};
+  ASSERT_TRUE(simulator.run_until([&] { return log.get_unsent_bytes() == 0; }, 5min));
+  ASSERT_EQ(events.size(), 3);
+  ASSERT_EQ(requests.front().retry_horizons.size(), 1);
+  EXPECT_LE(requests.front().retry_horizons.at(0), start_time);
+  EXPECT_GE(requests.front().retry_horizons.at(0), start_time - 1s);
+  EXPECT_TRUE(requests.back().retry_horizons.empty());
+}
+
 // The sender has acquired the first of two logs, and both have followed a rename of the spool. A copy has its path.
 struct SpoolCopyTest : BacklogSenderTest {
   static constexpr size_t kLogEventCount = 10;
@@ -115,7 +136,8 @@ TEST_F(SpoolCopyTest, SendsTheCopyAfterTheOriginalIsRemoved) {
   for (const auto& log : sender->get_logs()) EXPECT_TRUE(log->check_segments());
   expect_stored_events(2 * kLogEventCount);
   EXPECT_TRUE(error_codes.empty());
-  EXPECT_TRUE(std::filesystem::is_empty(path));
+  for (const auto& entry : std::filesystem::directory_iterator(path))
+    EXPECT_EQ(entry.path().extension(), kSpoolDoneSuffix);
 }
 
 TEST_F(SpoolCopyTest, SendsTheCopyDuringTheRemovalOfTheOriginal) {

@@ -247,15 +247,18 @@ TEST(StoredFormats, DecodesFrameWithDictionary) {
             record);
 }
 
-TEST(StoredFormats, DecodesWalProgress) {
+void check_wal_progress(std::string_view sample_name) {
   Simulator simulator;
   SimulatedMachine& machine = simulator.get_machine("keeper");
   SimulatedProcess& process = machine.start_process();
   WalProgress& current = process.emplace<WalProgress>(process, "/current", ClusterId{7});
-  current.start_incarnation({3}, [] {});
   current.add_record({.partition = {1}, .epoch = {2}, .index = 5});
+  current.start_incarnation({3}, [] {});
   simulator.run_for(1s);
-  std::string content = load_sample("wal_progress_slot", current.encode_slot());
+  ASSERT_TRUE(current.store_stop_mark());
+  constexpr size_t kSlotBytes = 72;
+  std::string content =
+      load_sample(sample_name, machine.get_disk().find_file("/current")->get_content().substr(0, kSlotBytes));
   content.resize(192 * kKiB);
   ASSERT_TRUE(write_file_atomically(process.get_file_system(), "/stored", content));
   WalProgress& stored = process.emplace<WalProgress>(process, "/stored", ClusterId{7});
@@ -265,20 +268,38 @@ TEST(StoredFormats, DecodesWalProgress) {
   EXPECT_EQ(stored.get_log_end({1}, {2}), 5);
 }
 
+TEST(StoredFormats, DecodesWalProgress) { check_wal_progress("wal_progress_slot"); }
+
+TEST(StoredFormats, DecodesWalProgressOfVersion2) { check_wal_progress("wal_progress_slot_2"); }
+
 TEST(StoredFormats, DecodesEmptyTails) { check_record("empty_tails", EmptyTailList{{{kStory, kStart, kStart + 1s}}}); }
 
 TEST(StoredFormats, DecodesSpool) {
-  const std::string header = client::encode_spool_header({"c/s", kStory, 9});
-  EXPECT_EQ(client::encode_spool_header(*client::decode_spool_header(load_sample("spool_header", header))), header);
+  EXPECT_EQ(*client::decode_spool_header(load_sample("spool_header", "")),
+            (client::SpoolHeader{"c/s", kStory, 9, 0, {}, 0}));
   std::string frame;
   client::encode_spool_frame(kEvents[0], 9, frame);
   EXPECT_EQ(client::decode_spool_frames(SharedBytes(load_sample("spool_frame", frame)), 9).events.at(0).view,
             kEvents[0]);
 }
 
+TEST(StoredFormats, DecodesSpoolOfVersion3) {
+  const client::SpoolHeader header{"c/s", kStory, 9, 12, kStart, 11};
+  EXPECT_EQ(*client::decode_spool_header(load_sample("spool_header_3", client::encode_spool_header(header))), header);
+  std::string horizon_frame;
+  client::encode_horizon_frame(kStart, 9, horizon_frame);
+  std::string frame;
+  client::encode_spool_frame(kEvents[0], 9 + horizon_frame.size(), frame);
+  const client::SpoolChunk chunk =
+      client::decode_spool_frames(SharedBytes(load_sample("spool_horizon_frame", horizon_frame + frame)), 9);
+  EXPECT_EQ(chunk.events.at(0).view, kEvents[0]);
+  EXPECT_EQ(chunk.events.at(0).start_offset, 9);
+  EXPECT_EQ(chunk.events.at(0).retry_horizon, kStart);
+}
+
 TEST(StoredFormats, DecodesSpoolOfVersion2) {
-  const std::string header = client::encode_spool_header({"c/s", kStory, 9, 12});
-  EXPECT_EQ(client::encode_spool_header(*client::decode_spool_header(load_sample("spool_header_2", header))), header);
+  EXPECT_EQ(*client::decode_spool_header(load_sample("spool_header_2", "")),
+            (client::SpoolHeader{"c/s", kStory, 9, 12, {}, 0}));
   std::string frame;
   client::encode_story_frame({"c/s", kStory}, 9, frame);
   const client::SpoolStory story =

@@ -43,17 +43,29 @@ TEST(SpoolFormatTest, AChangedByteDamagesOnlyItsFrame) {
 }
 
 TEST(SpoolFormatTest, RefusesAndRepairsAHeaderWithAChangedByte) {
-  for (const std::optional<uint64_t> synced_offset : {std::optional<uint64_t>(), std::optional(2 * kStartOffset)}) {
-    const std::string bytes = encode_spool_header({"lab/run", StoryId{7}, kStartOffset, synced_offset});
-    EXPECT_EQ(decode_spool_header(bytes)->sent_offset, kStartOffset);
-    EXPECT_EQ(decode_spool_header(bytes)->synced_offset, synced_offset);
-    for (size_t index = 0; index < bytes.size(); ++index) {
-      std::string changed_bytes = bytes;
-      ++changed_bytes[index];
-      EXPECT_EQ(decode_spool_header(changed_bytes).error().code, ErrorCode::kDataLoss);
-      EXPECT_EQ(encode_spool_header(repair_spool_header(changed_bytes).value()), bytes);
-    }
+  const SpoolHeader header{"lab/run", StoryId{7}, kStartOffset, 2 * kStartOffset, Timestamp(5s), 3 * kStartOffset};
+  const std::string bytes = encode_spool_header(header);
+  EXPECT_EQ(*decode_spool_header(bytes), header);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    std::string changed_bytes = bytes;
+    ++changed_bytes[index];
+    EXPECT_EQ(decode_spool_header(changed_bytes).error().code, ErrorCode::kDataLoss);
+    EXPECT_EQ(repair_spool_header(changed_bytes), header);
   }
+}
+
+TEST(SpoolFormatTest, AHorizonAppliesOnlyToTheNextEvent) {
+  std::string bytes;
+  encode_horizon_frame(Timestamp(5s), kStartOffset, bytes);
+  for (size_t index = 0; index < 2; ++index) {
+    std::string frame;
+    encode_spool_frame(kEvent, kStartOffset + bytes.size(), frame);
+    bytes += frame;
+  }
+  const SpoolChunk chunk = decode_spool_frames(SharedBytes(bytes), kStartOffset);
+  ASSERT_EQ(chunk.events.size(), 2);
+  EXPECT_EQ(chunk.events[0].retry_horizon, Timestamp(5s));
+  EXPECT_EQ(chunk.events[1].retry_horizon, kNoIdHorizon);
 }
 
 TEST(SpoolFormatTest, DoesNotTakeANewerHeaderForADamagedOne) {

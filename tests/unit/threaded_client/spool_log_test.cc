@@ -1,5 +1,4 @@
 #include <fcntl.h>
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
@@ -153,7 +152,7 @@ TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentAfterItsDirectoryWasCreat
   std::filesystem::create_directory(path_);
   const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
   ASSERT_FALSE(acquisition);
-  EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(acquisition.error().code, ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentIfOnlyItsFilesAreRemoved) {
@@ -164,26 +163,68 @@ TEST_F(SpoolDirectoryTest, AListedLogDoesNotCountAsSentIfOnlyItsFilesAreRemoved)
   EXPECT_FALSE(log->check_segments());
   const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
   ASSERT_FALSE(acquisition);
-  EXPECT_EQ(acquisition.error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(acquisition.error().code, ErrorCode::kOutcomeUnknown);
 }
 
-// See journal/bugs/sent-leftovers-reported-as-lost.md. A damaged header has no mapping, like one on NFS.
-TEST_F(SpoolDirectoryTest, KnownIssueARemovedLogWithoutAMappingCountsAsSent) {
+TEST_F(SpoolDirectoryTest, ARemovedLogWithADamagedHeaderDoesNotCountAsSent) {
   append_events(1);
   log_.release_locks();
-  std::filesystem::resize_file(log_.get_header_path(), 0);
+  std::filesystem::resize_file(log_.get_header_path(), 10);
   const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
   for (const auto& entry : std::filesystem::directory_iterator(path_)) std::filesystem::remove(entry);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(log->try_acquire()), "try_acquire");
+  const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
+  ASSERT_FALSE(acquisition);
+  EXPECT_EQ(acquisition.error().code, ErrorCode::kOutcomeUnknown);
 }
 
-TEST_F(SpoolDirectoryTest, TheTruncationOfAListedHeaderRaisesNoSignal) {
+TEST_F(SpoolDirectoryTest, ALogWithADamagedHeaderCountsAsSentOnceAnotherSenderHasFinishedIt) {
   append_events(1);
   log_.release_locks();
+  std::filesystem::resize_file(log_.get_header_path(), 10);
   const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
-  std::filesystem::resize_file(log->get_header_path(), 0);
-  std::filesystem::remove_all(path_);
-  EXPECT_FALSE(log->try_acquire());
+  const std::shared_ptr<SpoolLog> second_senders_log = list_spool(path_, "")->ended_logs.at(0);
+  ASSERT_EQ(*log->try_acquire(), SpoolLog::Acquisition::kAcquired);
+  ASSERT_EQ(send_events(*log), 1);
+  EXPECT_EQ(*second_senders_log->try_acquire(), SpoolLog::Acquisition::kRemoved);
+}
+
+TEST_F(SpoolDirectoryTest, AListingRemovesADoneFileAfterADay) {
+  append_events(1);
+  const auto now = std::chrono::file_clock::now();
+  std::filesystem::last_write_time(log_.get_header_path(), now - 48h);
+  ASSERT_EQ(send_events(*acquire_ended_log()), 1);
+  const auto done_path = std::filesystem::path(log_.get_header_path()).replace_extension(kSpoolDoneSuffix);
+  EXPECT_TRUE(list_spool(path_, "")->ended_logs.empty());
+  ASSERT_TRUE(std::filesystem::exists(done_path));
+  std::filesystem::last_write_time(done_path, now - 25h);
+  EXPECT_TRUE(list_spool(path_, "lab/run")->ended_logs.empty());
+  EXPECT_TRUE(std::filesystem::is_empty(path_));
+}
+
+TEST_F(SpoolDirectoryTest, AllEventsOfAKilledWriterMayHaveBeenSent) {
+  append_events(1);
+  log_.record_attempt({log_.get_end_offset(), Timestamp(5s)});
+  append_events(1);
+  const AttemptedRange range = acquire_ended_log()->get_attempted_range();
+  EXPECT_EQ(range.end_offset, log_.get_end_offset());
+  EXPECT_EQ(range.id_horizon, Timestamp(5s));
+}
+
+TEST_F(SpoolDirectoryTest, AnAttemptLimitLastsUntilAnAttemptExceedsIt) {
+  append_events(1);
+  const uint64_t attempted_offset = log_.get_end_offset();
+  log_.record_attempt({attempted_offset, Timestamp(5s)});
+  append_events(2);
+  log_.limit_attempts();
+  std::shared_ptr<SpoolLog> log = acquire_ended_log();
+  EXPECT_EQ(log->get_attempted_range().end_offset, attempted_offset);
+  EXPECT_EQ(log->read_chunk(0, attempted_offset)->events.size(), 1);
+  log->save_sent_offset(attempted_offset);
+  log->record_attempt({attempted_offset + 1, Timestamp(9s)});
+  log->release_locks();
+  const AttemptedRange range = acquire_ended_log()->get_attempted_range();
+  EXPECT_EQ(range.end_offset, log_.get_end_offset());
+  EXPECT_EQ(range.id_horizon, Timestamp(9s));
 }
 
 TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
@@ -195,16 +236,16 @@ TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
   EXPECT_FALSE(has_damage_);
 }
 
-TEST_F(SpoolDirectoryTest, ASentLogDoesNotCountAsLostAfterItsEmptyDirectoryIsRemoved) {
+TEST_F(SpoolDirectoryTest, ASentLogHasAnUnknownOutcomeOnlyAfterItsDirectoryIsRemoved) {
   append_events(1);
   log_.release_locks();
   const std::shared_ptr<SpoolLog> log = list_spool(path_, "")->ended_logs.at(0);
   ASSERT_EQ(send_events(*acquire_ended_log()), 1);
-  std::filesystem::remove(path_);
   EXPECT_TRUE(log->check_segments());
-  const Result<SpoolLog::Acquisition> acquisition = log->try_acquire();
-  ASSERT_TRUE(acquisition);
-  EXPECT_EQ(*acquisition, SpoolLog::Acquisition::kRemoved);
+  EXPECT_EQ(*log->try_acquire(), SpoolLog::Acquisition::kRemoved);
+  std::filesystem::remove_all(path_);
+  EXPECT_EQ(log->check_segments().error().code, ErrorCode::kOutcomeUnknown);
+  EXPECT_EQ(log->try_acquire().error().code, ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(SpoolDirectoryTest, ARenameDuringTheRemovalOfASentSegmentLeavesNoFile) {
