@@ -226,7 +226,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
       iterator = replicas_.erase(iterator);
     }
     manage_disk_space();
-    if (on_stopped_ && is_ready_to_stop()) std::exchange(on_stopped_, nullptr)();
+    if (on_stopped_ && is_ready_to_stop()) context_.wal.stop_writing(std::exchange(on_stopped_, nullptr));
   }
 
   bool is_ready_to_stop() {

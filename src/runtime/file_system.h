@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "storylog/result.h"
+#include "storylog/timestamp.h"
 
 namespace storylog {
 
@@ -34,6 +35,8 @@ class File {
   // reached the disk, also for other processes, and later syncs succeed without writing them.
   virtual Result<void> evict_cached_pages() = 0;
   virtual Result<uint64_t> get_size() = 0;
+  // Returns when the file was created, or the epoch if its file system does not record that. A copy has its own.
+  virtual Result<Timestamp> get_birth_time() = 0;
   // Takes an exclusive lock until the file is closed. Returns kUnavailable if another process holds it.
   virtual Result<void> try_lock() = 0;
 };

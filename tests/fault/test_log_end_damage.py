@@ -1,6 +1,8 @@
 import json
 import os
+import shutil
 import signal
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -35,6 +37,47 @@ def test_last_acknowledged_event_missing_from_every_log_is_data_loss(tmp_path, d
             assert len(locations) >= 2
             for path, offset in locations:
                 damage_log_end(path, offset)
+        *events, last = cluster.run_client_command("replay", STORY, expected_status=None).records
+        assert last.get("error") == "DATA_LOSS", f"{last} after {len(events)} events"
+
+
+def list_keeper_directories(cluster):
+    return [Path(keeper["data_directory"]) for keeper in cluster.list_nodes("keeper")]
+
+
+def replace_with_copy(directory):
+    original = directory.rename(directory.with_suffix(".original"))
+    shutil.copytree(original, directory)
+    shutil.rmtree(original)
+
+
+def test_directories_of_stopped_keepers_can_be_moved(start_cluster):
+    cluster = start_cluster(settings={"tiers.merge_after": "1h"})
+    cluster.append_events(STORY, [{"payload": LAST_PAYLOAD}])
+    cluster.stop_nodes()
+    for directory in list_keeper_directories(cluster):
+        replace_with_copy(directory)
+    cluster.start_nodes()
+    for keeper in cluster.list_nodes("keeper"):  # The copies are now the originals.
+        cluster.kill_node(keeper["name"])
+    cluster.start_nodes()
+    assert [event["payload"] for event in cluster.replay_events(STORY, "--timeout=1m")] == [LAST_PAYLOAD]
+
+
+def test_rollback_of_all_keepers_to_copies_of_their_running_directories_is_data_loss(tmp_path):
+    if subprocess.check_output(["stat", "--format=%W", tmp_path]).strip() in (b"0", b"?"):
+        pytest.skip("the file system has no birth times")
+    with run_fault_cluster(tmp_path, {"tiers.merge_after": "1h"}) as cluster:
+        cluster.run_client_command("append", STORY, "first")
+        directories = list_keeper_directories(cluster)
+        progress = {path: (path / "wal_progress").read_bytes() for path in directories}
+        cluster.run_client_command("append", STORY, LAST_PAYLOAD)
+        with cluster.keep_killed(*cluster.list_node_names("keeper")):
+            for directory in directories:
+                replace_with_copy(directory)
+                (directory / "wal_progress").write_bytes(progress[directory])
+                if location := find_last_event(directory):
+                    os.truncate(*location)
         *events, last = cluster.run_client_command("replay", STORY, expected_status=None).records
         assert last.get("error") == "DATA_LOSS", f"{last} after {len(events)} events"
 

@@ -91,7 +91,10 @@ uint64_t SimulatedDisk::get_max_size_bytes(const SimulatedInode& file) const {
 
 DiskImage SimulatedDisk::take_snapshot() const {
   DiskImage image{.directories = directories_};
-  for (const auto& [path, inode] : files_) image.files[path] = inode->get_content();
+  for (const auto& [path, inode] : files_) {
+    image.files[path] = inode->get_content();
+    image.birth_times[path] = inode->get_birth_time();
+  }
   return image;
 }
 
@@ -99,7 +102,9 @@ void SimulatedDisk::restore_snapshot(const DiskImage& image) {
   directories_ = image.directories;
   files_.clear();
   for (const auto& [path, content] : image.files) {
-    const auto& inode = files_[path] = std::make_shared<SimulatedInode>();
+    const auto birth_time = image.birth_times.find(path);
+    const auto& inode = files_[path] =
+        birth_time == image.birth_times.end() ? create_inode() : std::make_shared<SimulatedInode>(birth_time->second);
     inode->write(0, content);
     inode->sync();
   }

@@ -15,6 +15,9 @@ namespace storylog {
 // A file's content in the page cache and on the medium.
 class SimulatedInode {
  public:
+  explicit SimulatedInode(Timestamp birth_time) : birth_time_(birth_time) {}
+
+  Timestamp get_birth_time() const { return birth_time_; }
   const std::string& get_content() const { return content_; }
   // Returns the offset of the last write that a sync made durable.
   uint64_t get_last_synced_offset() const { return last_synced_offset_; }
@@ -36,6 +39,7 @@ class SimulatedInode {
     std::optional<std::string> bytes;  // Absent for a truncation.
   };
 
+  Timestamp birth_time_;
   std::string content_;
   std::string durable_content_;
   std::vector<Change> unsynced_changes_;
@@ -45,6 +49,8 @@ class SimulatedInode {
 struct DiskImage {
   std::map<std::string, std::string> files;  // Content by path.
   std::set<std::string> directories;
+  // By path. With them, the image is one of a block device; without them, it is a copy of the files.
+  std::map<std::string, Timestamp> birth_times;
 };
 
 struct DiskFaults {
@@ -55,6 +61,7 @@ struct DiskFaults {
   uint64_t capacity_bytes = 1024 * kGiB;
   double sync_error_probability = 0;          // In addition, of each sync of a file.
   uint64_t max_available_bytes = UINT64_MAX;  // Other programs use the remainder of the capacity.
+  bool lacks_birth_times = false;
 };
 
 // One machine's storage. Paths are absolute and normalized; "/" always exists.
@@ -79,6 +86,8 @@ class SimulatedDisk {
   // Keeps a random subset of the unsynced bytes and directory entries. Tests call SimulatedMachine::cut_power.
   void lose_power();
 
+  // Returns an empty inode without a path. Its birth time is unique on this disk.
+  std::shared_ptr<SimulatedInode> create_inode() { return std::make_shared<SimulatedInode>(last_birth_time_ += 1ns); }
   // Returns null if there is no such file.
   std::shared_ptr<SimulatedInode> find_file(const std::string& path) const;
   // Atomically unlinks `old_path` and links `inode` at `new_path`. Either path may be empty.
@@ -102,6 +111,7 @@ class SimulatedDisk {
 
   SeededRandom& random_;
   DiskFaults faults_;
+  Timestamp last_birth_time_;
   std::set<std::string> directories_;
   FileTable files_;
   FileTable durable_files_;

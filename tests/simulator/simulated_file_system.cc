@@ -73,6 +73,11 @@ class SimulatedFileSystem::OpenFile final : public File {
     return inode_->get_content().size();
   }
 
+  Result<Timestamp> get_birth_time() override {
+    if (Result<void> begun = owner_.begin_operation(); !begun) return begun.error();
+    return owner_.disk_.get_faults().lacks_birth_times ? Timestamp() : inode_->get_birth_time();
+  }
+
   Result<void> try_lock() override {
     const SimulatedLoop*& holder = owner_.locks_[inode_.get()];
     if (!holds_lock_ && holder != nullptr && holder->is_alive) {
@@ -96,7 +101,7 @@ Result<std::shared_ptr<File>> SimulatedFileSystem::open_file(const std::string& 
   std::shared_ptr<SimulatedInode> inode = disk_.find_file(normalized);
   if (!inode) {
     if (mode == OpenMode::kRead || !disk_.has_parent_directory(normalized)) return make_not_found_error(path);
-    inode = std::make_shared<SimulatedInode>();
+    inode = disk_.create_inode();
     disk_.relink_file("", normalized, inode);
   } else if (mode == OpenMode::kTruncate) {
     inode->truncate();

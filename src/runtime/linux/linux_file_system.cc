@@ -132,6 +132,17 @@ class LinuxFile final : public File {
     return {};
   }
 
+  Result<Timestamp> get_birth_time() override {
+    struct statx status {};
+    if (::statx(descriptor_.get(), "", AT_EMPTY_PATH, STATX_BTIME, &status) != 0) {
+      // The system call filters of old container runtimes refuse statx.
+      if (errno == ENOSYS || errno == EPERM) return Timestamp();
+      return make_errno_error("examine", path_);
+    }
+    if ((status.stx_mask & STATX_BTIME) == 0) return Timestamp();
+    return Timestamp(std::chrono::seconds(status.stx_btime.tv_sec) + Duration(status.stx_btime.tv_nsec));
+  }
+
   Result<uint64_t> get_size() override {
     struct stat status {};
     if (::fstat(descriptor_.get(), &status) != 0) return make_errno_error("get the size of", path_);

@@ -139,6 +139,17 @@ void Wal::wait_for_sync(Task on_synced) {
   schedule_batch();
 }
 
+// The mark follows a batch that is being written, because the writer has one thread.
+void Wal::stop_writing(Task on_stopped) {
+  is_stopped_ = true;
+  writer_->compute_result([this] { return progress_.store_stop_mark(); },
+                          [this, on_stopped = std::move(on_stopped)](const Result<void>& stored) {
+                            if (!stored)
+                              STORYLOG_LOG(kWarning, "cannot mark {} as stopped: {}", directory_, stored.error());
+                            on_stopped();
+                          });
+}
+
 void Wal::verify_files(Callback<void> callback) {
   wait_for_sync([this, sizes = files_.get_file_sizes(), callback = std::move(callback)] {
     files_.verify_file_sizes(sizes, callback);
@@ -156,7 +167,7 @@ void Wal::collect_unreferenced_files() {
 // A write that waits for space keeps its own file, and its waiters keep others, so collecting files would free nothing.
 void Wal::discard_all_records() {
   const bool is_writing = sync_start_time_ && !retry_timer_->is_pending();
-  if (!may_have_records_ || is_writing || !files_.try_delete_all_files()) return;
+  if (is_stopped_ || !may_have_records_ || is_writing || !files_.try_delete_all_files()) return;
   may_have_records_ = false;
   active_batch_.writes.clear();
   queued_batch_.writes.clear();
@@ -178,6 +189,7 @@ void Wal::schedule_batch() {
 }
 
 void Wal::submit_active_batch() {
+  if (is_stopped_) return;
   writer_->compute_result(
       [this]() -> Result<WriteOutcome> {
         for (const FileWrite& write : active_batch_.writes) {

@@ -48,6 +48,10 @@ class Wal {
   // Calls `on_synced` once every record appended so far is durable. Calls keep their order.
   void wait_for_sync(Task on_synced);
 
+  // Ends all writing, and records that, so that a copy of the files counts as whole. Later waits for a sync never end.
+  // Requires a finished recovery. It also works on a full disk.
+  void stop_writing(Task on_stopped);
+
   // Waits for a sync, and fails if a file was then deleted or truncated by another process.
   void verify_files(Callback<void> callback);
 
@@ -113,6 +117,7 @@ class Wal {
   Batch queued_batch_;
   Batch active_batch_;  // Read by the writer thread while a job is submitted.
   bool is_batch_scheduled_ = false;
+  bool is_stopped_ = false;
   bool is_preallocation_enabled_ = true;
   bool may_have_records_ = true;
   std::optional<MonotonicTime> sync_start_time_;

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "core/bytes.h"
+#include "core/coverage.h"
 #include "core/hash.h"
 #include "core/logging.h"
 #include "runtime/files.h"
@@ -13,7 +14,7 @@
 namespace storylog {
 namespace {
 
-constexpr uint32_t kFormatVersion = 1;
+constexpr uint32_t kFormatVersion = 2;
 constexpr size_t kSlotBytes = 64 * kKiB;
 constexpr size_t kSlotCount = 3;  // Slots 1 and 2 are written alternately.
 constexpr size_t kCopySlotIndex = 0;
@@ -27,12 +28,17 @@ struct SlotHeader {
   uint32_t format_version = kFormatVersion;
   uint16_t incarnation_count = 0;
   uint16_t log_count = 0;
+  // Version 1 lacks these.
+  Timestamp birth_time;
+  uint64_t has_stop_mark = 0;
 };
 struct LogEnd {
   PartitionId partition;
   Epoch epoch;
   LogIndex index = 0;
 };
+
+constexpr size_t kVersion1HeaderBytes = offsetof(SlotHeader, birth_time);
 
 std::string encode_incarnations(std::span<const IncarnationId> incarnations) {
   std::string bytes;
@@ -68,20 +74,36 @@ Result<WalProgress::LoadedSlot> WalProgress::read_newest_slot() const {
   for (size_t index = 0; index < kSlotCount && content->size() >= kHistoryOffset; ++index) {
     const char* const slot = &(*content)[index * kSlotBytes];
     const auto header = load_value<SlotHeader>(slot);
-    const size_t logs_offset = sizeof header + header.incarnation_count * sizeof(IncarnationId);
+    const size_t header_bytes = header.format_version == 1 ? kVersion1HeaderBytes : sizeof header;
+    const size_t logs_offset = header_bytes + header.incarnation_count * sizeof(IncarnationId);
     const size_t end_offset = logs_offset + header.log_count * sizeof(LogEnd);
     if (end_offset > kSlotBytes || header.sequence_number <= newest.sequence_number ||
         compute_hash64({slot + sizeof header.checksum, slot + end_offset}, cluster_.value) != header.checksum)
       continue;
-    if (header.format_version != kFormatVersion) {
-      return make_error(ErrorCode::kInvalidArgument, "{} has format_version={}, expected {}", path_,
+    if (header.format_version > kFormatVersion) {
+      return make_error(ErrorCode::kInvalidArgument, "{} has format_version={}, expected at most {}", path_,
                         header.format_version, kFormatVersion);
     }
-    newest = {index, header.sequence_number, decode_incarnations({slot + sizeof header, slot + logs_offset})};
+    newest = {index, header.sequence_number, decode_incarnations({slot + header_bytes, slot + logs_offset})};
+    if (header.format_version > 1) {
+      newest.birth_time = header.birth_time;
+      newest.has_stop_mark = header.has_stop_mark != 0;
+    }
     for (size_t offset = logs_offset; offset < end_offset; offset += sizeof(LogEnd)) {
       const auto log = load_value<LogEnd>(slot + offset);
       newest.log_ends[{log.partition, log.epoch}] = log.index;
     }
+  }
+  const Result<Timestamp> birth_time = (*file)->get_birth_time();
+  if (!birth_time) return birth_time.error();
+  if (newest.is_copy_of_running_log(*birth_time)) {
+    STORYLOG_COVER("wal.copied_progress");
+    STORYLOG_LOG(kWarning,
+                 "{} is a copy of the file of a keeper that was running or had crashed, so its logs may lack their "
+                 "last entries; "
+                 "they count as lost until the other keepers have replaced them",
+                 path_);
+    return LoadedSlot();
   }
   if (!newest.incarnations.empty())
     newest.history = decode_incarnations(std::string_view(*content).substr(kHistoryOffset));
@@ -111,7 +133,9 @@ void WalProgress::start_incarnation(IncarnationId incarnation, Task on_started) 
       [this, index = state_.index, slot = encode_slot(), is_new_file,
        new_history = encode_incarnations(state_.incarnations),
        history_end = kHistoryOffset + state_.history.size() * sizeof(IncarnationId)] {
-        Result<void> stored = store_slot(index, slot, is_new_file);
+        Result<void> stored = open_file(is_new_file);
+        if (stored) stored = store_slot({index}, slot);
+        if (stored) stored = file_system_.sync_directory(std::filesystem::path(path_).parent_path());
         // A full disk must not prevent the start. The slots keep each incarnation until a start reads it from the
         // history.
         if (stored) std::ignore = file_->write(history_end, std::array{std::string_view(new_history)});
@@ -159,32 +183,51 @@ std::string WalProgress::encode_slot() {
     slot.append(encode_incarnations(state_.incarnations));
     for (const auto& [log, index] : state_.log_ends) slot.append(view_bytes(LogEnd{log.first, log.second, index}));
   }
-  header.checksum = compute_hash64(std::string_view(slot).substr(sizeof header.checksum), cluster_.value);
-  slot.replace(0, sizeof header.checksum, view_bytes(header.checksum));
   return slot;
+}
+
+void WalProgress::seal_slot(std::string& slot) const {
+  slot.replace(offsetof(SlotHeader, birth_time), sizeof birth_time_, view_bytes(birth_time_));
+  const uint64_t checksum = compute_hash64(std::string_view(slot).substr(sizeof checksum), cluster_.value);
+  slot.replace(0, sizeof checksum, view_bytes(checksum));
 }
 
 Result<void> WalProgress::store_next_slot(std::string_view slot) {
   const size_t index = state_.index == 1 ? 2 : 1;
-  Result<void> stored = file_->write(kCopySlotIndex * kSlotBytes, {&slot, 1});
-  if (stored) stored = store_slot(index, slot, false);
+  Result<void> stored = store_slot({kCopySlotIndex, index}, std::string(slot));
   if (stored) state_.index = index;
   return stored;
 }
 
-Result<void> WalProgress::store_slot(size_t slot_index, std::string_view slot, bool is_new_file) {
-  const bool must_open = !file_ || is_new_file;
-  if (must_open) {
-    const auto file = file_system_.open_file(path_, is_new_file ? OpenMode::kTruncate : OpenMode::kReadWrite);
-    if (!file) return file.error();
-    file_ = *file;
-  }
+// The log ends in memory may include records that wait for disk space, so the slot is not encoded again.
+Result<void> WalProgress::store_stop_mark() {
+  auto header = load_value<SlotHeader>(stored_slot_.data());
+  header.sequence_number += 2;  // A store that has failed may have written the next number.
+  header.has_stop_mark = 1;
+  return store_next_slot(std::string(view_bytes(header)) + stored_slot_.substr(sizeof header));
+}
+
+Result<void> WalProgress::open_file(bool is_new_file) {
+  const auto file = file_system_.open_file(path_, is_new_file ? OpenMode::kTruncate : OpenMode::kReadWrite);
+  if (!file) return file.error();
+  file_ = *file;
+  const Result<Timestamp> birth_time = file_->get_birth_time();
+  if (!birth_time) return birth_time.error();
+  birth_time_ = *birth_time;
+  if (!is_new_file) return {};
   // With all blocks allocated, later writes need neither space nor the file system's journal.
-  const std::string zeros(is_new_file ? kSlotCount * kSlotBytes : 0, '\0');
-  Result<void> result = is_new_file ? file_->write(0, std::array{std::string_view(zeros)}) : Result<void>();
-  if (result) result = file_->write(slot_index * kSlotBytes, {&slot, 1});
-  if (result) result = file_->sync();
-  return result && must_open ? file_system_.sync_directory(std::filesystem::path(path_).parent_path()) : result;
+  const std::string zeros(kSlotCount * kSlotBytes, '\0');
+  return file_->write(0, std::array{std::string_view(zeros)});
+}
+
+Result<void> WalProgress::store_slot(std::initializer_list<size_t> slot_indexes, std::string slot) {
+  seal_slot(slot);
+  for (const size_t index : slot_indexes) {
+    if (auto written = file_->write(index * kSlotBytes, std::array{std::string_view(slot)}); !written) return written;
+  }
+  if (auto synced = file_->sync(); !synced) return synced;
+  stored_slot_ = std::move(slot);
+  return {};
 }
 
 bool WalProgress::covers_incarnation(IncarnationId incarnation) const {

@@ -20,6 +20,9 @@ namespace storylog {
 //   evidence that may precede its entry could not tell damage from a torn write.
 // - One of the two alternating slots is intact after any power loss, so a file without an intact slot has been damaged.
 //   The earlier incarnations are then unknown, and none of their logs counts as whole.
+// - The same holds for a copy of the file, which has another birth time, unless the keeper had stopped: the original
+// may
+//   have acknowledged more entries after the copy was taken.
 class WalProgress {
  public:
   WalProgress(Runtime& runtime, std::string path, ClusterId cluster);
@@ -36,6 +39,8 @@ class WalProgress {
   std::string encode_slot();
   // Makes `slot` durable. Blocks; calls must not overlap.
   Result<void> store_next_slot(std::string_view slot);
+  // Stores the last slot again, marked as the final one of this incarnation. Blocks, and counts as a store_next_slot.
+  Result<void> store_stop_mark();
 
   // Returns whether the file has covered all writes of `incarnation`.
   bool covers_incarnation(IncarnationId incarnation) const;
@@ -49,6 +54,13 @@ class WalProgress {
     std::vector<IncarnationId> incarnations;
     std::map<std::pair<PartitionId, Epoch>, LogIndex> log_ends;
     std::vector<IncarnationId> history;  // What follows the slots. An epoch may outlast any number of restarts.
+    Timestamp birth_time;                // Of the file that the slot was written to, or the epoch.
+    bool has_stop_mark = false;
+
+    bool is_copy_of_running_log(Timestamp file_birth_time) const {
+      return !has_stop_mark && birth_time != Timestamp() && file_birth_time != Timestamp() &&
+             birth_time != file_birth_time;
+    }
   };
 
   struct IndexRange {
@@ -57,14 +69,19 @@ class WalProgress {
   };
 
   Result<LoadedSlot> read_newest_slot() const;
-  // Blocks. Creates the file if `is_new_file`.
-  Result<void> store_slot(size_t slot_index, std::string_view slot, bool is_new_file);
+  // These block. The first creates the file if `is_new_file`.
+  Result<void> open_file(bool is_new_file);
+  Result<void> store_slot(std::initializer_list<size_t> slot_indexes, std::string slot);
+  // Adds the birth time and the checksum.
+  void seal_slot(std::string& slot) const;
 
   Runtime& runtime_;
   FileSystem& file_system_;
   const std::string path_;
   const ClusterId cluster_;
   std::shared_ptr<File> file_;
+  Timestamp birth_time_;     // Of `file_`.
+  std::string stored_slot_;  // The last one. Only the blocking methods use it.
   LoadedSlot
       state_;  // Its index is that of the slot that was synced last; only store_next_slot uses it after the start.
   // The last consecutive indexes that were recovered of each log.

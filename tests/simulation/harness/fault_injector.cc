@@ -209,7 +209,8 @@ void FaultInjector::damage_disk(Host& host, Duration duration) {
   // Nothing can detect that all remaining copies were rolled back.
   if (!scenario_.exceeds_fault_model && !old_disks_.contains(host.get_name()) && random_.draw_bool()) {
     STORYLOG_LOG(kInfo, "saving the disk for a later rollback");
-    old_disks_[host.get_name()] = disk.take_snapshot();
+    DiskImage& image = old_disks_[host.get_name()] = disk.take_snapshot();
+    if (random_.draw_bool()) image.birth_times.clear();
     return schedule_healing(duration, [this, &host] { damage_disk(host, random_.draw_duration({0ms, 1s})); });
   }
   cut_power(host, duration);

@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "simulator/log_damage.h"
 #include "unit/replication/partition_fixture.h"
@@ -102,9 +101,12 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LogEndTest, testing::Range(1, 25));
 class LogRollbackTest : public PartitionFixture {
  protected:
   // Runs for `duration`, and restarts all homes. The first `disk_count` of them lose what they wrote meanwhile.
-  void roll_back_disks(size_t disk_count, Duration duration) {
+  void roll_back_disks(size_t disk_count, Duration duration, bool copies_files = false) {
     std::vector<DiskImage> images;
     for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
+    for (DiskImage& image : images) {
+      if (copies_files) image.birth_times.clear();
+    }
     simulator_.run_for(duration);
     for (const size_t index : homes_) get_machine(index).cut_power();
     if (disk_count == homes_.size()) applied_log_.clear();  // Otherwise each replaced entry is a failure of its own.
@@ -130,10 +132,32 @@ TEST_F(LogRollbackTest, OneCurrentDiskSatisfiesTheCommitMark) {
   EXPECT_TRUE(wait_until_stable());
 }
 
-// See journal/bugs/log-end-evidence.md.
-TEST_F(LogRollbackTest, KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss) {
+TEST_F(LogRollbackTest, RollbackOfAllDisksToFileCopiesIsDataLoss) {
+  roll_back_disks(3, 1s, /*copies_files=*/true);
+  EXPECT_TRUE(std::ranges::none_of(homes_, [&](size_t index) { return get_keeper(index).is_leading(); }));
+  EXPECT_TRUE(std::ranges::any_of(homes_, [&](size_t index) {
+    const Result<void> readable = get_keeper(index).get_log()->check_readable();
+    return !readable && readable.error().code == ErrorCode::kDataLoss;
+  }));
+}
+
+TEST_F(LogRollbackTest, RollbackOfOneDiskToAFileCopyLosesNothing) {
+  roll_back_disks(1, 1s, /*copies_files=*/true);
+  EXPECT_TRUE(wait_until_stable());
+}
+
+// The fault model states these two. The disks then have the same bytes as after a power loss, which must not be an
+// error.
+TEST_F(LogRollbackTest, RollbackOfAllBlockDevicesWithinTheCommitMarkCountsAsAPowerLoss) {
   roll_back_disks(3, 1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).get_log()->check_readable()), "check_readable");
+  for (const size_t index : homes_) EXPECT_TRUE(get_keeper(index).get_log()->check_readable());
+  EXPECT_TRUE(wait_until_stable());
+}
+
+TEST_F(LogRollbackTest, FileCopiesWithoutBirthTimesCountAsAPowerLoss) {
+  for (const size_t index : homes_) get_machine(index).get_disk().get_faults().lacks_birth_times = true;
+  roll_back_disks(3, 1s, /*copies_files=*/true);
+  EXPECT_TRUE(wait_until_stable());
 }
 
 }  // namespace

@@ -121,6 +121,31 @@ TEST_F(WalTest, RecoveredRecordsAreDurable) {
   }
 }
 
+TEST_F(WalTest, ACopyOfTheFilesIsWholeOnlyAfterAStop) {
+  for (const auto& [is_stopped, is_disk_full] : {std::pair(true, false), {false, false}, {true, true}}) {
+    SimulatedDisk& disk = machine_.get_disk();
+    start_process();
+    append_record();
+    simulator_.run_for(1s);
+    if (is_disk_full) disk.get_faults().capacity_bytes = disk.get_used_bytes();
+    append_record();
+    simulator_.run_for(is_disk_full ? 1s : 0s);
+    if (is_stopped) wal_->stop_writing([] {});
+    append_record();
+    simulator_.run_for(1s);
+    machine_.cut_power();
+    disk.get_faults() = {};
+    DiskImage image = disk.take_snapshot();
+    image.birth_times.clear();
+    disk.restore_snapshot(image);
+    start_process();
+    EXPECT_EQ(wal_->get_progress().covers_incarnation({start_count_ - 1}), is_stopped);
+    EXPECT_EQ(synced_indexes_.back() < last_index_, is_stopped);
+    EXPECT_TRUE(locations_.contains(wal_->get_progress().get_log_end({1}, {1})));
+    machine_.kill_processes();
+  }
+}
+
 TEST_F(WalTest, RecoversOnlyWhatTheDiskHoldsAfterAFailedSync) {
   start_process();
   append_record();
