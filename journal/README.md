@@ -99,6 +99,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [client-writer](client-writer.md): Deadlines, retries and routing in the writer
 - [client-cost](client-cost.md): What an event costs a client
+- [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage
 - [process-exit](process-exit.md): Flushing writers at exit and on signals
 - [http-api](http-api.md): Rights, statuses and speed of the HTTP API

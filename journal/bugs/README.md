@@ -189,7 +189,7 @@
 - [repeated-sigint-drops-results](repeated-sigint-drops-results.md): `timeout -s INT` could end `append --file` without its results
 - [replay-restart-drops-filter](replay-restart-drops-filter.md): A restarted Python replay lost filters that were iterators
 - [resend-reorders-with-retention](resend-reorders-with-retention.md): `resend` reordered an ordered writer's events in a story with a retention
-- [resend-repeats-expired-event](resend-repeats-expired-event.md): `resend` stores an expired event again, after later ones (open)
+- [resend-repeats-expired-event](resend-repeats-expired-event.md): `resend` stored an expired event again, after later ones
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [restart-with-clocks-behind](restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
 - [restore-beside-original](restore-beside-original.md): A restored cluster acted on its original's nodes
@@ -235,6 +235,7 @@
 - [spool-renamed-directory](spool-renamed-directory.md): Renaming a spool's directory made its sender discard intact events
 - [spool-replaced-by-copy](spool-replaced-by-copy.md): A writer lost events if a copy of its renamed spool had the old path
 - [spool-shared-failures](spool-shared-failures.md): A spooled writer's flush succeeded although its event was refused
+- [spool-stores-expired-event](spool-stores-expired-event.md): A spool stored an expired event again
 - [spool-timeout-counts-ticks](spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
 - [spools-prevent-reconnection](spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
 - [stale-archive-metadata](stale-archive-metadata.md): One merger's fault froze the archive's metadata

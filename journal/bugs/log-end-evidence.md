@@ -56,4 +56,23 @@ An event that was acknowledged after the last mark can still be lost unnoticed. 
 which then exits. Appends must continue without etcd, coordinators, mergers and the third keeper, so the second history acknowledges events. Afterwards no
 byte in the whole cluster differs, and the first history must read as complete. So the second does too. A shorter interval would only narrow the case.
 
-**Test:** `LogRollbackTest.KnownIssueRollbackOfAllDisksWithinOneRunIsDataLoss` rolls back by 1 s.
+**Test:** `LogRollbackTest.RollbackOfAllBlockDevicesWithinTheCommitMarkCountsAsAPowerLoss` asserts what the fault model states.
+
+## Copies of files are detected
+
+The argument holds for bytes, but a restored file is a new inode, and that is how most operators roll a directory back. Each slot now has the file's birth time from `statx`.
+With another birth time, the file covers no incarnation, exactly as if it were missing. One such keeper catches up, and two give `DATA_LOSS`.
+
+| Question | Decision |
+|---|---|
+| The inode number instead? | No: a removal and a copy often reuse it, and some file systems renumber at each mount |
+| Moving a stopped keeper's directory | A graceful stop writes a stop mark, after which the WAL syncs nothing. A rollback to that copy after another run is detected by its incarnation |
+| A full disk, which is the usual reason to move | The mark repeats the last stored slot in allocated blocks, and does not wait for the batch that lacks space |
+| No birth time on either side, or a slot of version 1 | Not detected, as before. Refusing would turn the upgrade of a killed, copied cluster into a loss |
+| A copy over the original in place | Not detected, since the inode stays |
+
+**Cost:** copying the directories of two *killed* keepers of a partition now needs `partition reopen`, even if the copies are current. That includes the killed cluster of `tests/upgrade`
+from 0.5.0 on: its writer will have to zero the slots' birth times.
+
+**Tests:** `LogRollbackTest.RollbackOfAllDisksToFileCopiesIsDataLoss`, `WalTest.ACopyOfTheFilesIsWholeOnlyAfterAStop`, and two with real processes in tests/fault/test_log_end_damage.py.
+Half of the simulation's rollbacks of a disk are file copies.

@@ -1,4 +1,4 @@
-# `resend` stores an expired event again, after later ones (open)
+# `resend` stored an expired event again, after later ones
 
 **Found by** an independent tester of [the previous fix](resend-reorders-with-retention.md). Release 0.3.0 has it too.
 
@@ -9,7 +9,7 @@ seven events failed. After `resend`, the story had 2, 3, 0, 1, 4, 5, 6. Without 
 [id horizon](../expiring-ids.md), so the leader stored those two again, while 2 and 3 were duplicates. This needs more than the story's
 retention to pass between an event's first attempt and its `resend`.
 
-**Why it is open.** Neither the client nor the leader can tell an event that was stored and has expired from one that never arrived.
+**Why it stayed open in 0.4.0.** Neither the client nor the leader can tell an event that was stored and has expired from one that never arrived.
 `resend` must skip the first and store the second. The first three changes were judged by reading, and the last one was tried:
 
 | Change | Obstacle |
@@ -34,5 +34,8 @@ event 0 had never arrived, while another call had stored the id of event 1. `flu
 Generated ids do not separate the runs: the lost reply may have refused event 0, for example by a quota. If all stored events have expired, there is not even a later one to find.
 The story never holds the id twice, because the first event has expired.
 
-**Test.** `test_resend_stores_no_event_again_after_a_later_one` in tests/integration/python/test_resend.py is expected to fail if the
-first event expires, and passes otherwise. It drops no replies, but stores the failed events directly under their ids.
+**Fix.** The last row of that table: the event fails with `EXPIRED`, whose message says that an earlier attempt may have stored it. The obstacle to the
+first change went away once the leader decides [for each event](../retry-horizons.md): only events with an unanswered attempt have a horizon, and the later ones continue.
+
+**Tests.** `test_resend_stores_no_event_again_after_a_later_one` in tests/integration/python/test_resend.py, `ResentIdTest`, and the simulation's resends.
+`test_later_events_fail_with_one_whose_id_horizon_has_expired` now expects `EXPIRED` for its first event, which it used to store.

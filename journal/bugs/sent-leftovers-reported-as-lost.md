@@ -8,7 +8,9 @@
 - **Fix.** A listing maps each ended log's header into memory. Every sender, also that of 0.3.0, writes its sent offset there before it removes the file, so the mapping shows whether
   a missing log was sent. Descriptors would do the same, but there [are too few](spool-descriptors.md). The mapping is read through a pipe, so that a truncation raises no `SIGBUS`.
 - **Cost.** One mapping for each listed log until it is acquired. The format is unchanged.
-- **Tests.** `SpoolDirectoryTest.ASentLogDoesNotCountAsLostAfterItsEmptyDirectoryIsRemoved` and `SpoolDirectoryTest.TheTruncationOfAListedHeaderRaisesNoSignal`.
-- **Still open.** On a network file system, a mapping can miss another host's writes, which would cause false errors in plain use. Headers are therefore mapped only on ext4, XFS, Btrfs,
-  F2FS, ZFS, tmpfs and overlayfs, and at most 16,384 in a process. For other logs, and those with a damaged header, a missing log still counts as lost exactly if its directory
-  was removed. `SpoolDirectoryTest.KnownIssueARemovedLogWithoutAMappingCountsAsSent` shows it.
+- **What stayed open in 0.4.0.** On a network file system, a mapping can miss another host's writes. Headers were therefore mapped only on seven local file systems, and at most 16,384
+  in a process. For other logs, and those with a damaged header, a missing log counted as lost exactly if its directory was removed, which was wrong in both directions.
+- **Second fix.** The mapping is gone. A sender renames the header to `*.done`, which every file system shows to every host. A listed log with neither name is `OUTCOME_UNKNOWN`:
+  after `spool flush && rm -r` it was sent, after `rm -r` alone it is lost, and no file tells which.
+- **Cost.** A sent directory is not empty for a day. On a local file system, both of those cases used to get a definite answer.
+- **Tests.** `SpoolDirectoryTest.ASentLogHasAnUnknownOutcomeOnlyAfterItsDirectoryIsRemoved`, `ARemovedLogWithADamagedHeaderDoesNotCountAsSent` and `AListingRemovesADoneFileAfterADay`.

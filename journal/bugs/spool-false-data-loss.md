@@ -12,3 +12,7 @@
 - **Tests.** `test_the_empty_files_of_a_power_loss_are_not_damage` and `test_an_outdated_header_does_not_make_sent_segments_missing`.
 - **Not tried.** File systems other than ext4. If a power loss keeps events but not their header, `DATA_LOSS` is reported once,
   because the log's end is unknown, and the events are sent.
+
+**A second case, in 0.4.0.** The fix assumed that a power loss leaves all unsynced files empty, but Linux orders no writeback between files. With the segment on the disk and its header not,
+`spool flush` stored all events and exited with `DATA_LOSS`. An empty or zeroed header is now never damage, and the sender writes it again. A missing header still is, so the listing
+gives the file that it creates for one a single byte. The "emptied" case of the damage test became a truncation to 20 bytes. Test: `test_a_power_loss_that_keeps_only_the_segment_is_not_damage`.
