@@ -67,6 +67,7 @@ With another birth time, the file covers no incarnation, exactly as if it were m
 |---|---|
 | The inode number instead? | No: a removal and a copy often reuse it, and some file systems renumber at each mount |
 | Moving a stopped keeper's directory | A graceful stop writes a stop mark, after which the WAL syncs nothing. A rollback to that copy after another run is detected by its incarnation |
+| `storylog local stop` | It killed the nodes after 1 s, and keepers that all stop at once need 1.5 s. The test of a move found that: every partition was lost. It now waits for up to 10 s |
 | A full disk, which is the usual reason to move | The mark repeats the last stored slot in allocated blocks, and does not wait for the batch that lacks space |
 | No birth time on either side, or a slot of version 1 | Not detected, as before. Refusing would turn the upgrade of a killed, copied cluster into a loss |
 | A copy over the original in place | Not detected, since the inode stays |

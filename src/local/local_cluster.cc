@@ -19,7 +19,7 @@ namespace storylog::local {
 namespace {
 
 constexpr Duration kRestartGracePeriod = 10s;
-// When all nodes stop, none can take over another's work, so a long wait gains nothing.
+// When all nodes stop, no etcd member can take over another's work, so a long wait for them gains nothing.
 constexpr Duration kStopGracePeriod = 1s;
 constexpr Duration kRecoveryIdleTimeout = 30s;
 constexpr uint64_t kMaxNodesPerRole = 500;

@@ -1,5 +1,6 @@
 #include "local/node_supervisor.h"
 
+#include <algorithm>
 #include <deque>
 #include <fstream>
 #include <thread>
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration kReadinessTimeout = 60s;
 constexpr Duration kReadinessPollInterval = 20ms;
+// A keeper that cannot hand over its work stops after 1.5 s. If it is killed first, its directory cannot be moved.
+constexpr Duration kMinServerGracePeriod = 10s;
 constexpr size_t kQuotedLogLineCount = 3;
 
 std::string read_log_tail(const std::string& path) {
@@ -68,7 +71,7 @@ Result<void> NodeSupervisor::stop_nodes(const std::vector<LocalNode>& nodes, Dur
   std::vector<DetachedProcess> servers;
   std::vector<DetachedProcess> etcd_members;
   for (const LocalNode& node : nodes) (node.role == kEtcdRole ? etcd_members : servers).push_back(get_process(node));
-  const Result<void> server_result = stop_processes(servers, grace_period);
+  const Result<void> server_result = stop_processes(servers, std::max(grace_period, kMinServerGracePeriod));
   const Result<void> etcd_result = stop_processes(etcd_members, grace_period);
   return server_result ? etcd_result : server_result;
 }
