@@ -76,4 +76,4 @@ With another birth time, the file covers no incarnation, exactly as if it were m
 from 0.5.0 on: its writer will have to zero the slots' birth times.
 
 **Tests:** `LogRollbackTest.RollbackOfAllDisksToFileCopiesIsDataLoss`, `WalTest.ACopyOfTheFilesIsWholeOnlyAfterAStop`, and two with real processes in tests/fault/test_log_end_damage.py.
-Half of the simulation's rollbacks of a disk are file copies.
+Half of the simulation's rollbacks of a disk are file copies. The fault tests emulated a power loss by restoring a copy, which two keepers at once now reported as a loss; that emulation keeps the inode of `wal_progress`.

@@ -161,8 +161,18 @@ class FaultCluster(LocalCluster):
             self.save_disks(*names)
             time.sleep(UNSYNCED_SECONDS)
             with self.keep_killed(*names):
+                for name in names:
+                    self.retain_progress_inode(name)
                 self.restore_disks(*names)
                 yield
+
+    def retain_progress_inode(self, name):
+        """A keeper notices a copy of its progress file by the birth time, which a power loss does not change."""
+        saved_path = self.fault_directory / name / "wal_progress"
+        if saved_path.exists():
+            original_path = Path(self.get_data_directory(name), "wal_progress")
+            original_path.write_bytes(saved_path.read_bytes())
+            original_path.rename(saved_path)
 
     @contextlib.contextmanager
     def keep_archive_unmounted(self):
