@@ -3,6 +3,8 @@ BUILD_DIRECTORY := build/release
 TOOLS_DIRECTORY := $(CURDIR)/build/tools
 TOOL_PACKAGES := python=3.11 ruff=0.16 mypy=2.3 minio-server
 TOOL_PACKAGES += mcp=1 pandas pyarrow python-duckdb tqdm pytest pytest-timeout types-setuptools types-tqdm
+PYTHON_TEST_PACKAGES := bindfs chromium curl lintian
+SANITIZER_PACKAGES := clang libclang-rt-dev lld llvm
 PEER_TOOLS_DIRECTORY := $(CURDIR)/build/peer-tools
 # `make package` builds a wheel for each of these.
 PACKAGE_INTERPRETERS := $(patsubst %,build/interpreters/3.%/bin/python,10 11 12 13 14)
@@ -10,8 +12,8 @@ PACKAGE_INTERPRETERS := $(patsubst %,build/interpreters/3.%/bin/python,10 11 12 
 PYTHON := /usr/bin/python3
 # One job per core, and at most one per GiB of available memory.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { gib = int($$2 / 2^20) + 1; print (gib < cores ? gib : cores) }' /proc/meminfo)
-# Each Python test runs a cluster of about seven processes.
-PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 3) / 4)))
+# Each Python test runs a cluster of about seven processes, which mostly wait.
+PYTEST_JOBS ?= $(shell echo $$(($(JOBS) > 1 ? 3 * $(JOBS) / 4 : 1)))
 
 # The size of `make soak`. Each run takes new seeds unless SEED is set.
 SEED ?= $(shell date +%s)
@@ -25,12 +27,14 @@ COMMIT_SEED ?= $(shell echo $$((0x$$(git rev-parse HEAD | cut -c1-10))))
 NEW_SIMULATION_COUNT ?= 200
 
 CXX_FILES = $(shell git ls-files '*.h' '*.cc')
-TYPED_PYTHON_FILES = $(shell git ls-files '*.py' '*.pyi' ':!tests')
+TYPED_PYTHON_FILES = $(shell git ls-files '*.py' '*.pyi' ':!tests') scripts/run-clang-tidy
 
 CMAKE_OPTIONS := -S . -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 COVERAGE_FILE := $(CURDIR)/$(BUILD_DIRECTORY)/coverage-points.txt
 CTEST = ctest -j$(JOBS) --output-on-failure --progress --no-tests=error
-PYTEST = $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS)
+PYTEST = $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS) --dist=loadgroup
+# Instrumented servers need several times the CPU.
+SANITIZED_PYTEST = $(PYTEST) --numprocesses=$$((($(JOBS) + 3) / 4))
 CREATE_ENVIRONMENT := micromamba create --quiet --yes --channel conda-forge --prefix
 SANITIZED_PYTHON_TESTS := tests/integration/test_all_tiers_under_load.py
 # The clock test preloads libfaketime, which deadlocks in a sanitizer's allocator.
@@ -38,12 +42,20 @@ SOAK_PYTHON_TESTS := $(SANITIZED_PYTHON_TESTS) $(patsubst %,tests/integration/te
   tests/integration/http_api --deselect=tests/integration/test_clock_command.py
 
 export PATH := $(CURDIR)/$(BUILD_DIRECTORY)/bin:$(PATH):$(TOOLS_DIRECTORY)/bin:$(PEER_TOOLS_DIRECTORY)/bin
+# With these, checkouts at different paths share ccache's entries.
+export CCACHE_BASEDIR := $(CURDIR)
+export CCACHE_NOHASHDIR := true
+# The default of 5 GB is too small for four builds.
+export CCACHE_MAXSIZE ?= $(if $(shell ccache --show-config 2>/dev/null | grep '^(default) max_size'),20G,$(shell ccache --get-config max_size 2>/dev/null || echo 20G))
+# Each checkout installs its own copy of this compiler.
+build-portable: export CCACHE_COMPILERCHECK := %compiler% --version
 export UBSAN_OPTIONS := print_stacktrace=1
 demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 
 .NOTPARALLEL:
 .PHONY: build demo test test-cpp test-simulation fault-tools test-python test-sanitizers build-address build-thread fuzz soak
 .PHONY: package build-portable test-extras lint format tools peer-tools configure clean
+.PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -62,8 +74,10 @@ build-portable: configure build/toolchain $(PACKAGE_INTERPRETERS)
 # Without micromamba, the tests that need MinIO, other versions of etcd or the packages are skipped.
 test: $(if $(shell command -v micromamba),tools build-portable) test-cpp test-python
 
-test-cpp: configure
+build-tests: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS)
+
+test-cpp: build-tests
 	rm -f $(COVERAGE_FILE)
 	STORYLOG_COVERAGE_FILE=$(COVERAGE_FILE) $(CTEST) --test-dir $(BUILD_DIRECTORY)
 
@@ -75,10 +89,12 @@ test-simulation: test-cpp
 fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
-test-python: fault-tools
-	ninja -C $(BUILD_DIRECTORY) append_and_replay storylog-peer-bench
-	@scripts/install-packages bindfs chromium curl lintian
-	$(PYTEST)
+python-test-programs: fault-tools
+	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) append_and_replay storylog-peer-bench
+
+test-python: python-test-programs
+	@scripts/install-packages $(PYTHON_TEST_PACKAGES)
+	$(PYTEST) --durations=20
 
 # The Python package's optional dependencies are not in Debian 12.
 test-extras: build tools build/oldest-extras/bin/pytest
@@ -92,17 +108,21 @@ test-extras: EXPORT_TESTS := tests/integration/python/test_export.py tests/integ
 build/oldest-extras/bin/pytest:
 	$(CREATE_ENVIRONMENT) "$(CURDIR)/build/oldest-extras" python=3.11 pyarrow=17 pytorch-cpu pandas tqdm pytest pytest-timeout
 
-test-sanitizers: fault-tools build-address build-thread
+test-sanitizers: test-cpp-sanitized test-python-sanitized
+
+test-cpp-sanitized: build-address build-thread
 	$(CTEST) --test-dir build/address --label-exclude '^simulation$$'
 	build/address/test_bin/simulation_runner --seed 1 --count 8 --jobs $(JOBS)
-	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SANITIZED_PYTHON_TESTS)
 	build/thread/test_bin/linux_runtime_test --gtest_brief
-	STORYLOG_TEST_BUILD=build/thread $(PYTEST) $(SANITIZED_PYTHON_TESTS)
+
+test-python-sanitized: fault-tools build-address build-thread
+	STORYLOG_TEST_BUILD=build/address $(SANITIZED_PYTEST) $(SANITIZED_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/thread $(SANITIZED_PYTEST) $(SANITIZED_PYTHON_TESTS)
 
 build-address: NINJA_TARGETS := all
 build-thread: NINJA_TARGETS := storylog storylog_record linux_runtime_test
 build-address build-thread: build-%: configure
-	@scripts/install-packages clang libclang-rt-dev lld llvm
+	@scripts/install-packages $(SANITIZER_PACKAGES)
 	cmake $(CMAKE_OPTIONS) -B build/$* -DCMAKE_CXX_COMPILER=clang++ -DSTORYLOG_SANITIZER=$*
 	ninja -C build/$* -j$(JOBS) $(NINJA_TARGETS)
 
@@ -118,8 +138,8 @@ soak: tools build-portable fault-tools build-address build-thread
 	$(PYTHON) tests/mutation/run.py small-limits --count $(SMALL_LIMITS_SIMULATION_COUNT) --jobs $(JOBS)
 	$(PYTHON) tests/mutation/run.py bugs --jobs $(JOBS)
 	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
-	STORYLOG_TEST_BUILD=build/address $(PYTEST) $(SOAK_PYTHON_TESTS)
-	STORYLOG_TEST_BUILD=build/thread $(PYTEST) $(SOAK_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/address $(SANITIZED_PYTEST) $(SOAK_PYTHON_TESTS)
+	STORYLOG_TEST_BUILD=build/thread $(SANITIZED_PYTEST) $(SOAK_PYTHON_TESTS)
 	cd tests && PYTHONPATH=../$(BUILD_DIRECTORY)/python $(PYTHON) -m fault.campaign --seed $(SEED) \
 		--duration $(CAMPAIGN_SECONDS)
 
@@ -128,7 +148,7 @@ lint: configure tools
 	"$(TOOLS_DIRECTORY)/bin/ruff" format --check
 	"$(TOOLS_DIRECTORY)/bin/ruff" check
 	"$(TOOLS_DIRECTORY)/bin/mypy" $(TYPED_PYTHON_FILES)
-	run-clang-tidy -p $(BUILD_DIRECTORY) -j$(JOBS) -quiet
+	scripts/run-clang-tidy --jobs $(JOBS) $(BUILD_DIRECTORY)
 
 format: tools
 	@clang-format -i $(CXX_FILES)
@@ -136,7 +156,11 @@ format: tools
 	"$(TOOLS_DIRECTORY)/bin/ruff" format
 
 tools: build/tools/bin/ruff build/etcd/conda-forge/bin/etcd build/etcd/debian-13/bin/etcd
-	@scripts/install-packages clang-format clang-tidy git
+	@scripts/install-packages clang clang-format clang-tidy git
+
+# Package managers cannot run concurrently, so after this phase of .ci/run only test-extras installs anything.
+ci-tools: tools peer-tools build/toolchain $(PACKAGE_INTERPRETERS)
+	@scripts/install-packages $(PYTHON_TEST_PACKAGES) $(SANITIZER_PACKAGES)
 
 build/tools/bin/ruff:
 	@command -v micromamba >/dev/null || { echo "Install micromamba first: it provides ruff, mypy and MinIO." >&2; exit 1; }

@@ -9,6 +9,8 @@ from support.cluster import reserve_ports, run_cluster
 from support.etcd import ETCD_DIRECTORIES
 from support.minio import MinioServer
 
+pytest_plugins = ["support.longest_first"]
+
 
 def pytest_configure(config):
     # A shell's background job ignores SIGINT, and the programs that tests interrupt would inherit that.

@@ -1,3 +1,4 @@
+import fcntl
 import os
 import subprocess
 
@@ -12,9 +13,16 @@ def find_package(tmp_path_factory):
     """A function that returns the package with a file name suffix."""
     if not (REPOSITORY_ROOT / "build/portable").exists():
         pytest.skip("`make build-portable` needs micromamba")
-    directory = tmp_path_factory.mktemp("dist")
+    # The workers of one run share the parent of their base directories, and only the first builds the packages.
+    base_directory = tmp_path_factory.getbasetemp()
+    directory = (base_directory.parent if "PYTEST_XDIST_WORKER" in os.environ else base_directory) / "dist"
     command = [REPOSITORY_ROOT / "scripts/build-packages", REPOSITORY_ROOT / "build/portable", directory]
-    subprocess.check_output(command, env=os.environ | {"PATH": "/usr/bin:/usr/sbin", "PYTHONPATH": ""}, cwd="/")
+    with directory.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not directory.with_suffix(".done").exists():
+            directory.mkdir(exist_ok=True)
+            subprocess.check_output(command, env=os.environ | {"PATH": "/usr/bin:/usr/sbin", "PYTHONPATH": ""}, cwd="/")
+            directory.with_suffix(".done").touch()
     return lambda suffix: next(directory.glob(f"*{suffix}"))
 
 
