@@ -90,7 +90,7 @@ fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall
 
 python-test-programs: fault-tools
-	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) append_and_replay storylog-peer-bench
+	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) append_and_replay storylog-peer-bench storylog_next_release
 
 test-python: python-test-programs
 	@scripts/install-packages $(PYTHON_TEST_PACKAGES)

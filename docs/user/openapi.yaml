@@ -278,6 +278,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/health_wait"
       responses: *object_responses
+  /v1/upgrade:
+    get: {operationId: getUpgradeStatus, summary: The output of `storylog upgrade status`, responses: *object_responses}
   /v1:
     get: {operationId: listRoutes, summary: The routes of this node, security: [], responses: *object_responses}
   /healthz:
@@ -446,7 +448,8 @@ components:
       properties:
         error:
           enum: [OUTSIDE_ACCEPTANCE_WINDOW, OPERATION_ID_CONFLICT, OUTCOME_UNKNOWN, OVERLOADED, UNAVAILABLE, NOT_FOUND,
-                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, LEASE_LOST, QUOTA_EXCEEDED]
+                 EXPIRED, DATA_LOSS, INVALID_ARGUMENT, UNAUTHENTICATED, PERMISSION_DENIED, LEASE_LOST, QUOTA_EXCEEDED,
+                 INCOMPATIBLE_VERSION]
         message: {type: string}
         operation_id: {type: string}
         timestamp: *timestamp

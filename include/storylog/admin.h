@@ -8,6 +8,7 @@
 
 #include "storylog/admin_types.h"
 #include "storylog/client.h"
+#include "storylog/upgrade.h"
 
 namespace storylog {
 
@@ -58,6 +59,11 @@ class Admin {
   // Returns an empty list once they accept appends. If that first needs the reopening of other partitions, returns
   // those.
   Result<std::vector<uint64_t>> reopen_partition(uint64_t partition) const;
+
+  Result<UpgradeStatus> get_upgrade_status() const;
+  // Raises the cluster version to the highest that all registered nodes support, after which none can be rolled back.
+  // Is kInvalidArgument while only some nodes have a newer release.
+  Result<UpgradeStatus> finalize_upgrade() const;
 
   // Unlike the other calls, each call has an effect of its own: it creates another token.
   Result<CreatedToken> create_token(std::string name, std::vector<Grant> grants) const;

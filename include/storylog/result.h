@@ -28,6 +28,7 @@ enum class ErrorCode : uint8_t {
   kPermissionDenied = 11,
   kLeaseLost = 12,
   kQuotaExceeded = 13,
+  kIncompatibleVersion = 14,
 };
 
 // Returns the public name of `code`, such as "NOT_FOUND".

@@ -24,6 +24,9 @@ const char* get_class_name(const NodeDescription& /*value*/) { return "NodeDescr
 const char* get_class_name(const RoleStatus& /*value*/) { return "RoleStatus"; }
 const char* get_class_name(const StoryProgress& /*value*/) { return "StoryProgress"; }
 const char* get_class_name(const ClusterStatus& /*value*/) { return "ClusterStatus"; }
+const char* get_class_name(const NodeVersion& /*value*/) { return "NodeVersion"; }
+const char* get_class_name(const ClientVersion& /*value*/) { return "ClientVersion"; }
+const char* get_class_name(const UpgradeStatus& /*value*/) { return "UpgradeStatus"; }
 
 template <typename T>
 py::object convert_field(const T& value) {
@@ -96,6 +99,8 @@ void bind_admin(py::module_& module) {
       .def("list_chronicles", wrap_method(&Admin::list_chronicles))
       .def("get_status", &get_status)
       .def("list_nodes", wrap_method(&Admin::list_nodes))
+      .def("get_upgrade_status", wrap_method(&Admin::get_upgrade_status))
+      .def("finalize_upgrade", wrap_method(&Admin::finalize_upgrade))
       .def("drain_node", wrap_method(&Admin::drain_node))
       .def("cancel_drain", wrap_method(&Admin::cancel_drain))
       .def("remove_node", wrap_method(&Admin::remove_node))

@@ -16,6 +16,7 @@ from .client import Client, EventSource, EventStream, Story, Writer, connect
 from .errors import (
     DataLossError,
     ExpiredError,
+    IncompatibleVersionError,
     InvalidArgumentError,
     LeaseLostError,
     NotFoundError,
@@ -55,6 +56,7 @@ __all__ = [
     "ExpiredError",
     "FailedEvent",
     "FollowOptions",
+    "IncompatibleVersionError",
     "InvalidArgumentError",
     "LeaseLostError",
     "LoggingHandler",

@@ -35,6 +35,8 @@ class Admin:
         self.list_chronicles = _run_in_thread(blocking_admin.list_chronicles)
         self.get_status = _run_in_thread(blocking_admin.get_status)
         self.list_nodes = _run_in_thread(blocking_admin.list_nodes)
+        self.get_upgrade_status = _run_in_thread(blocking_admin.get_upgrade_status)
+        self.finalize_upgrade = _run_in_thread(blocking_admin.finalize_upgrade)
         self.drain_node = _run_in_thread(blocking_admin.drain_node)
         self.accept_story_loss = _run_in_thread(blocking_admin.accept_story_loss)
         self.reopen_partition = _run_in_thread(blocking_admin.reopen_partition)

@@ -146,6 +146,36 @@ class ClusterStatus:
         return self.is_ready and not self.problems
 
 
+@dataclass(frozen=True)
+class NodeVersion:
+    """The cluster versions that a node supports. `release` and `cluster_version` are None if it did not answer."""
+
+    name: str
+    role: str
+    oldest_version: int
+    newest_version: int
+    release: str | None
+    cluster_version: int | None
+
+
+@dataclass(frozen=True)
+class ClientVersion:
+    """The open connections of the clients whose newest cluster version is `version`."""
+
+    version: int
+    connection_count: int
+
+
+@dataclass(frozen=True)
+class UpgradeStatus:
+    """`can_finalize` means that every registered node supports a version above `cluster_version`."""
+
+    cluster_version: int
+    can_finalize: bool
+    nodes: list[NodeVersion]
+    clients: list[ClientVersion]
+
+
 class Admin:
     """Every call blocks and is idempotent. After a timeout (UnavailableError), a change that has started continues."""
 
@@ -234,6 +264,14 @@ class Admin:
     def list_nodes(self) -> list[NodeDescription]:
         """Return the registered nodes."""
         return self._admin.list_nodes()
+
+    def get_upgrade_status(self) -> UpgradeStatus:
+        """Return the versions of the cluster, its nodes and its connected clients."""
+        return self._admin.get_upgrade_status()
+
+    def finalize_upgrade(self) -> UpgradeStatus:
+        """Raise the cluster version to the highest that all nodes support. No node can be rolled back afterwards."""
+        return self._admin.finalize_upgrade()
 
     def drain_node(self, name: str) -> None:
         """Move the node's data and duties to other nodes, and wait until it can be stopped."""

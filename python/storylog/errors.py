@@ -105,6 +105,12 @@ class QuotaExceededError(StorylogError):
     code = "QUOTA_EXCEEDED"
 
 
+class IncompatibleVersionError(StorylogError):
+    """The client is too old or too new for the cluster."""
+
+    code = "INCOMPATIBLE_VERSION"
+
+
 ERROR_CLASSES = {error_class.code: error_class for error_class in StorylogError.__subclasses__()}
 
 

@@ -17,6 +17,7 @@
 #include "schema/read_messages.h"
 #include "schema/route_messages.h"
 #include "schema/token_messages.h"
+#include "schema/upgrade_messages.h"
 
 namespace storylog {
 namespace {
@@ -130,6 +131,9 @@ void AccessPolicy::add_coordinator_rules() {
   require_cluster_right<GetClusterStatusRequest>(Right::kRead);
   require_cluster_right<ListNodesRequest>(Right::kRead);
   require_cluster_right<ChangeNodeRequest>(Right::kAdmin);
+  add_rule<UpgradeRequest>([](const TokenRights& rights, const UpgradeRequest& request) {
+    return rights.check_right(request.finalizes ? Right::kAdmin : Right::kRead, std::nullopt);
+  });
   require_cluster_right<CreateTokenRequest>(Right::kAdmin);
   require_cluster_right<ListTokensRequest>(Right::kAdmin);
   require_cluster_right<RevokeTokenRequest>(Right::kAdmin);

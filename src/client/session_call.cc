@@ -106,12 +106,13 @@ class CoordinatorCall final : public SessionCall {
     if (error.code == ErrorCode::kOutcomeUnknown) attempt_timeout_ = std::min<Duration>(2 * attempt_timeout_, 1min);
   }
   // A bad certificate or another protocol version concerns one coordinator, so each is tried before the call fails.
-  bool can_retry(const Error& error) const override {
-    return is_retryable(error.code) || error.code == ErrorCode::kUnauthenticated;
+  bool can_retry(const Error& error) const override { return is_retryable(error.code) || is_refusal(error); }
+  static bool is_refusal(const Error& error) {
+    return error.code == ErrorCode::kUnauthenticated || error.code == ErrorCode::kIncompatibleVersion;
   }
   void report_failure(const std::string& node_name, const Error& error, Duration min_delay) override {
     failed_nodes_.insert(node_name);
-    if (error.code == ErrorCode::kUnauthenticated) refusal_ = error;
+    if (is_refusal(error)) refusal_ = error;
     if (!refusal_) return call_.report_failure(node_name, error, min_delay);
     if (failed_nodes_.size() >= session_.get_coordinators().size()) return fail_call(*refusal_);
     call_.report_failure(node_name, {ErrorCode::kUnavailable, error.message}, min_delay);
@@ -121,7 +122,7 @@ class CoordinatorCall final : public SessionCall {
   }
 
   std::set<std::string> failed_nodes_;
-  std::optional<Error> refusal_;  // The last one with kUnauthenticated.
+  std::optional<Error> refusal_;  // The last error for which is_refusal holds.
   int pending_attempt_count_ = 0;
   Duration attempt_timeout_ = 1s;  // Starts short to skip a paused coordinator, and grows to allow a slow request.
 };

@@ -7,6 +7,7 @@
 #include "coordinator/change_counts.h"
 #include "coordinator/cluster/node_admin_service.h"
 #include "coordinator/cluster/status_service.h"
+#include "coordinator/cluster/upgrade_service.h"
 #include "coordinator/loss/loss_admin_service.h"
 #include "coordinator/loss/loss_repair.h"
 #include "coordinator/quotas/quota_service.h"
@@ -39,7 +40,8 @@ class Coordinator::Implementation {
           loss_admin(context, driver),
           node_admin(context),
           quotas(context),
-          status(context, election) {
+          status(context, election),
+          upgrade(context.node, context.session.get_rpc_client()) {
       register_change_count_handler(context.node);
     }
 
@@ -49,6 +51,7 @@ class Coordinator::Implementation {
     NodeAdminService node_admin;
     QuotaService quotas;
     StatusService status;
+    UpgradeService upgrade;
   };
 
   struct Balancer {

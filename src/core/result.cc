@@ -30,6 +30,8 @@ std::string_view get_error_name(ErrorCode code) {
       return "LEASE_LOST";
     case ErrorCode::kQuotaExceeded:
       return "QUOTA_EXCEEDED";
+    case ErrorCode::kIncompatibleVersion:
+      return "INCOMPATIBLE_VERSION";
   }
   return "UNRECOGNIZED_ERROR";
 }

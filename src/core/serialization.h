@@ -5,6 +5,14 @@
 // A field is a value, or an optional, vector or map of values, whose default must be empty. A value is an integer,
 // bool, double, enum, string, Duration, Timestamp, identifier, or a non-recursive struct without base classes.
 // Enum values are not range-checked.
+//
+// Content that the previous release must not skip, erase or misread has a gate, which names the first cluster version
+// in which it may be written. Readers are never gated.
+// - A field: (number, name, version) in STORYLOG_FIELDS. It must be an optional, vector or map.
+// - An enum value: `constexpr ClusterVersion get_value_gate(Enum)`, declared beside the enum.
+// - A method or a stored struct: `static constexpr ClusterVersion kGate`.
+// A struct that contains a gate at any depth compiles only with the functions that take the permitted version.
+// Other structs are not inspected at run time.
 #pragma once
 
 #include <boost/pfr/tuple_size.hpp>
@@ -12,6 +20,7 @@
 #include <protozero/pbf_writer.hpp>
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <map>
 #include <optional>
@@ -157,21 +166,122 @@ void read_fields(protozero::pbf_reader reader, T& message) {
   }
 }
 
-}  // namespace serialization
+template <typename T>
+using FieldListOf = decltype(FieldTable<T>::list_field_types(std::declval<T&>()));
 
 template <typename T>
-void append_serialized(std::string& output, const T& message) {
-  protozero::pbf_writer writer(output);
-  serialization::write_fields(writer, message);
+constexpr bool kIsContainer = kIsInstance<T, std::optional> || kIsInstance<T, std::vector> || kIsInstance<T, std::map>;
+
+template <typename T>
+constexpr bool kIsStruct =
+    std::is_class_v<T> && !kIsContainer<T> && !kIsInstance<T, Identifier> && !std::is_same_v<T, Timestamp> &&
+    !std::is_same_v<T, Duration> && !std::is_same_v<T, std::string>;
+
+template <typename T>
+constexpr ClusterVersion get_struct_gate() {
+  if constexpr (requires { T::kGate; }) return T::kGate;
+  return kBaseClusterVersion;
+}
+
+template <typename T>
+constexpr ClusterVersion find_highest_gate();
+
+// The highest version that any value of T can need.
+template <typename T>
+constexpr ClusterVersion kHighestGate = find_highest_gate<T>();
+
+template <typename T>
+constexpr bool kHasGate = kHighestGate<T> > kBaseClusterVersion;
+
+template <typename... Types, ClusterVersion... kGates>
+constexpr ClusterVersion find_highest_field_gate(FieldList<void, FieldType<Types, kGates>...> /*fields*/) {
+  static_assert(((kGates == kBaseClusterVersion || kIsContainer<Types>)&&...),
+                "a gated field must be able to be empty");
+  return std::max({kGates..., kHighestGate<Types>...});
+}
+
+template <typename... Types, ClusterVersion... kGates>
+constexpr std::array<ClusterVersion, sizeof...(kGates)> list_field_gates(
+    FieldList<void, FieldType<Types, kGates>...> /*fields*/) {
+  return {kGates...};
+}
+
+template <typename T>
+constexpr ClusterVersion find_highest_gate() {
+  ClusterVersion gate = get_struct_gate<T>();
+  if constexpr (kIsInstance<T, std::map>) {
+    gate = kHighestGate<MapEntry<T>>;
+  } else if constexpr (kIsContainer<T>) {
+    gate = kHighestGate<typename T::value_type>;
+  } else if constexpr (std::is_enum_v<T>) {
+    if constexpr (requires { get_value_gate(T{}); }) {
+      static_assert(sizeof(T) == 1, "an enum with gates must have one byte");
+      for (int value = 0; value <= UINT8_MAX; ++value) gate = std::max(gate, get_value_gate(static_cast<T>(value)));
+    }
+  } else if constexpr (kIsStruct<T> && !std::is_empty_v<T>) {
+    gate = std::max(gate, find_highest_field_gate(FieldListOf<T>{}));
+  }
+  return gate;
+}
+
+// Ignores the gates, so the caller must check get_required_version. The encoding follows `prefix`.
+template <typename T>
+std::string encode_message(const T& message, std::string prefix = {}) {
+  constexpr size_t kTypicalSizeBytes = 112;
+  prefix.reserve(kTypicalSizeBytes);
+  protozero::pbf_writer writer(prefix);
+  write_fields(writer, message);
+  return prefix;
+}
+
+}  // namespace serialization
+
+// Returns the lowest cluster version in which `value` may be written.
+template <typename T>
+constexpr ClusterVersion get_required_version([[maybe_unused]] const T& value) {
+  ClusterVersion version = serialization::get_struct_gate<T>();
+  if constexpr (!serialization::kHasGate<T> || std::is_empty_v<T>) {
+    return version;
+  } else if constexpr (std::is_enum_v<T>) {
+    return get_value_gate(value);
+  } else if constexpr (serialization::kIsInstance<T, std::optional>) {
+    return value ? get_required_version(*value) : version;
+  } else if constexpr (serialization::kIsInstance<T, std::vector>) {
+    for (const auto& element : value) version = std::max(version, get_required_version(element));
+    return version;
+  } else if constexpr (serialization::kIsInstance<T, std::map>) {
+    for (const auto& [key, element] : value)
+      version = std::max({version, get_required_version(key), get_required_version(element)});
+    return version;
+  } else {
+    const auto gates = serialization::list_field_gates(serialization::FieldListOf<T>{});
+    size_t index = 0;
+    serialization::visit_fields(value, [&](uint32_t /*number*/, const char* /*name*/, const auto& field) {
+      if (!serialization::is_omitted(field)) version = std::max({version, gates[index], get_required_version(field)});
+      ++index;
+    });
+    return version;
+  }
+}
+
+// The gate. Returns kUnavailable if `required` is above `permitted`: a node learns of a finalized upgrade a moment
+// after its peers, whose content it may have to pass on.
+inline Result<void> check_version_gate(ClusterVersion required, ClusterVersion permitted) {
+  if (required <= permitted) return {};
+  return make_error(ErrorCode::kUnavailable, "the content needs cluster_version={}, but version {} is in effect",
+                    required, permitted);
 }
 
 template <typename T>
 std::string serialize(const T& message) {
-  constexpr size_t kTypicalSizeBytes = 112;
-  std::string output;
-  output.reserve(kTypicalSizeBytes);
-  append_serialized(output, message);
-  return output;
+  static_assert(!serialization::kHasGate<T>, "a struct with a gate needs the permitted version");
+  return serialization::encode_message(message);
+}
+
+template <typename T>
+Result<std::string> serialize(const T& message, ClusterVersion permitted) {
+  if (auto open = check_version_gate(get_required_version(message), permitted); !open) return open.error();
+  return serialization::encode_message(message);
 }
 
 // Safe on untrusted input. Returns kInvalidArgument if `bytes` is not an encoded T. Truncation at a field
@@ -190,18 +300,28 @@ Result<T> deserialize(std::string_view bytes) {
 // Encodes a value for storage: one byte with T::kFormatVersion, then the serialized value.
 template <typename T>
 std::string serialize_versioned(const T& value) {
-  std::string output(1, static_cast<char>(T::kFormatVersion));
-  append_serialized(output, value);
-  return output;
+  static_assert(!serialization::kHasGate<T>, "a struct with a gate needs the permitted version");
+  return serialization::encode_message(value, std::string(1, static_cast<char>(T::kFormatVersion)));
 }
 
-// Accepts the versions up to T::kFormatVersion, so raising it only excludes earlier releases.
+// The first byte of a value with gated content is the version that it needs, so earlier releases refuse it. When a gate
+// is deleted, T::kFormatVersion must therefore rise to it.
+template <typename T>
+Result<std::string> serialize_versioned(const T& value, ClusterVersion permitted) {
+  const ClusterVersion required = get_required_version(value);
+  if (auto open = check_version_gate(required, permitted); !open) return open.error();
+  const uint8_t version = required > kBaseClusterVersion ? required : T::kFormatVersion;
+  return serialization::encode_message(value, std::string(1, static_cast<char>(version)));
+}
+
+// Accepts the versions up to T::kFormatVersion or the highest gate, so raising either only excludes earlier releases.
 template <typename T>
 Result<T> deserialize_versioned(std::string_view bytes) {
+  constexpr int kNewestVersion = serialization::kHasGate<T> ? serialization::kHighestGate<T> : T::kFormatVersion;
   const int version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes.front());
-  if (version == 0 || version > T::kFormatVersion) {
+  if (version == 0 || version > kNewestVersion) {
     return make_error(ErrorCode::kInvalidArgument, "record has format_version={}, expected {}{}", version,
-                      T::kFormatVersion, version == 0 ? "" : "; it needs a newer release");
+                      kNewestVersion, version == 0 ? "" : "; it needs a newer release");
   }
   return deserialize<T>(bytes.substr(1));
 }

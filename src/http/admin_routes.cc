@@ -3,6 +3,7 @@
 #include "http/routes.h"
 #include "json/admin_json.h"
 #include "schema/quota_messages.h"
+#include "schema/upgrade_messages.h"
 
 namespace storylog::http {
 namespace {
@@ -73,6 +74,7 @@ std::vector<Route> list_admin_routes() {
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}", {}, get_story},
       {"GET", "/v1/nodes", {}, forward_request<ListNodesRequest>},
       {"GET", "/v1/status", {"wait"}, get_status},
+      {"GET", "/v1/upgrade", {}, forward_request<UpgradeRequest>},
   };
 }
 

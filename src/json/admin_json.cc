@@ -111,4 +111,24 @@ json::object convert_to_json(const ClusterStatus& status) {
           {"stories", convert_to_json(status.stories)}};
 }
 
+json::object convert_to_json(const NodeVersion& node) {
+  return {{"name", node.name},
+          {"role", node.role},
+          {"release", node.release ? json::value(*node.release) : json::value()},
+          {"cluster_version", node.cluster_version ? json::value(*node.cluster_version) : json::value()},
+          {"oldest_version", node.oldest_version},
+          {"newest_version", node.newest_version}};
+}
+
+json::object convert_to_json(const ClientVersion& clients) {
+  return {{"version", clients.version}, {"connection_count", clients.connection_count}};
+}
+
+json::object convert_to_json(const UpgradeStatus& status) {
+  return {{"cluster_version", status.cluster_version},
+          {"can_finalize", status.can_finalize},
+          {"nodes", convert_to_json(status.nodes)},
+          {"clients", convert_to_json(status.clients)}};
+}
+
 }  // namespace storylog

@@ -5,6 +5,7 @@
 
 #include "json/json.h"
 #include "storylog/admin_types.h"
+#include "storylog/upgrade.h"
 
 namespace storylog {
 
@@ -17,6 +18,9 @@ json::object convert_to_json(const NodeDescription& node);
 json::object convert_to_json(const RoleStatus& status);
 json::object convert_to_json(const StoryProgress& story);
 json::object convert_to_json(const ClusterStatus& status);
+json::object convert_to_json(const NodeVersion& node);
+json::object convert_to_json(const ClientVersion& clients);
+json::object convert_to_json(const UpgradeStatus& status);
 
 template <typename Item>
 json::array convert_to_json(const std::vector<Item>& items) {

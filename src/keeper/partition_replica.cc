@@ -28,7 +28,13 @@ PartitionReplica::PartitionReplica(KeeperContext& keeper, PartitionId partition,
 
 void PartitionReplica::apply_entry(const LogEntry& entry) {
   const Timestamp previous_clock = partition_.state.get_clock();
-  if (auto applied = partition_.state.apply_entry(entry, feed_index_); !applied) {
+  Result<void> applied = partition_.state.apply_entry(entry, feed_index_);
+  if (const ClusterVersion version = partition_.state.get_version();
+      version > partition_.keeper.node.runtime.get_supported_versions().newest) {
+    applied =
+        make_error(ErrorCode::kIncompatibleVersion, "it has cluster_version={}, and needs a newer release", version);
+  }
+  if (!applied) {
     return partition_.keeper.node.runtime.terminate_process(
         make_error(ErrorCode::kUnavailable, "partition={} cannot apply the entry at index={}: {}", partition_.id,
                    entry.index, applied.error().message));
@@ -314,6 +320,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
   partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());
   leadership_->load_meter.finish_interval(interval);
   leadership_->claims.run_maintenance();
+  leadership_->proposer.raise_version(partition_.keeper.node.runtime.get_cluster_version());
   leadership_->proposer.maintain_snapshots();
 }
 

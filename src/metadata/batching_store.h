@@ -20,6 +20,7 @@ class BatchingStore final : public MetadataStore {
   BatchingStore(Runtime& runtime, MetadataStore& store) : runtime_(runtime), store_(store) {}
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override;
+  ClusterVersion get_cluster_version() const override { return store_.get_cluster_version(); }
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
 
   void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override {

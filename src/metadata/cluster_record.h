@@ -9,8 +9,8 @@
 
 namespace storylog {
 
-// The version of the records that every release reads first: in etcd, in a data directory and in a metadata mirror.
-// Raise it in each release that stores anything that the previous one would misread, which includes ignoring a field.
+// The format version of the records that every release reads first: in etcd, in a data directory and in a metadata
+// mirror. It excludes release 0.4.0 and older ones. Later releases are excluded by ClusterRecord::version.
 constexpr uint8_t kDataVersion = 4;
 
 constexpr const char* kClusterKey = "cluster";
@@ -44,6 +44,8 @@ struct ClusterRecord {
   RecoveryId last_restore;
   std::optional<RecoveryPrecautions> precautions;  // Of the last recovery.
   std::vector<DiskId> outdated_disks;              // They joined a recovery after they had missed an earlier one.
+  // Only `storylog upgrade finalize` raises it. A node that does not support it refuses to run.
+  ClusterVersion version = kFirstClusterVersion;
 
   // Returns zero for the original metadata.
   RecoveryId get_last_recovery() const { return recoveries.empty() ? RecoveryId() : recoveries.back(); }
@@ -51,7 +53,7 @@ struct ClusterRecord {
   ClusterId get_wire_id() const { return {id.value ^ last_restore.value}; }
 
   STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore), (5, precautions),
-                  (6, outdated_disks))
+                  (6, outdated_disks), (95, version))
 };
 
 // Returns the key of the archive object whose existence means that a later recovery has replaced the metadata that

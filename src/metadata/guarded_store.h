@@ -26,6 +26,9 @@ struct MetadataGuard {
   std::string rollback_key;
   KnownRevisions revisions;
   std::function<void(const Error&)> on_violation;  // Must not destroy the store.
+  // Receives a value of `cluster_key` other than `cluster_value`. If it returns true, that value replaces
+  // `cluster_value`, and the request is repeated instead of failing.
+  std::function<bool(const std::string&)> adopt_cluster_value = [](const std::string&) { return false; };
 };
 
 // A store whose content can be lost, rolled back or replaced.
@@ -40,6 +43,12 @@ class GuardedStore : public MetadataStore {
 
   // Requires a guard.
   virtual KnownRevisions get_known_revisions() const = 0;
+
+  ClusterVersion get_cluster_version() const override { return cluster_version_; }
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
+
+ private:
+  ClusterVersion cluster_version_ = kBaseClusterVersion;
 };
 
 }  // namespace storylog

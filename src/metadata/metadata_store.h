@@ -64,6 +64,9 @@ class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
 
+  // Returns the highest version of the content that may be stored.
+  virtual ClusterVersion get_cluster_version() const { return kBaseClusterVersion; }
+
   virtual void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) = 0;
   // Reads at most Transaction::kMaxOperationCount keys with one request.
   virtual void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) = 0;

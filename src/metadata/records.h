@@ -88,7 +88,11 @@ struct Update {
     }
     transaction.conditions.push_back({key, stored.revision});
     transaction.writes.push_back({key, std::nullopt});
-    if (stored.record) transaction.writes.back().value = serialize_versioned(*stored.record);
+    if (stored.record) {
+      Result<std::string> value = serialize_versioned(*stored.record, store.get_cluster_version());
+      if (!value) return is_current ? callback(value.error()) : read_and_apply();
+      transaction.writes.back().value = std::move(*value);
+    }
     store.commit_transaction(
         std::move(transaction),
         scope.bind([self = *this, stored = std::move(stored)](Result<std::optional<Revision>> revision) mutable {

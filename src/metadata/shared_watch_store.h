@@ -22,6 +22,7 @@ class SharedWatchStore final : public MetadataStore {
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override;
 
+  ClusterVersion get_cluster_version() const override { return store_.get_cluster_version(); }
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
     store_.get_key(key, std::move(callback));
   }

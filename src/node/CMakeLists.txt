@@ -1,1 +1,2 @@
 storylog_add_library(node storylog_clock storylog_coordinator storylog_keeper storylog_merger storylog_recovery)
+set_source_files_properties(version_tracker.cc PROPERTIES COMPILE_DEFINITIONS STORYLOG_VERSION="${PROJECT_VERSION}")

@@ -45,7 +45,7 @@ Node::Node(Runtime& runtime, MetadataStore& metadata, ArchiveFactory open_archiv
       client_(runtime) {
   runtime_.post_task(startup_scope_.bind([this] {
     const Result<void> opened = open_data_directory();
-    opened ? upgrade_cluster_record() : runtime_.terminate_process(opened.error());
+    opened ? migrate_cluster_record() : runtime_.terminate_process(opened.error());
   }));
 }
 
@@ -69,19 +69,21 @@ Result<void> Node::open_data_directory() {
   return validate_directory_owner(directory, identity_, options_.name, options_.role);
 }
 
-// A record in the current version excludes the nodes of earlier releases, even those with empty disks.
-void Node::upgrade_cluster_record() {
+// The upgrade from release 0.4.0 or an older one stops all nodes. The new format excludes theirs, even with empty
+// disks. A node raises no other stored version by itself.
+void Node::migrate_cluster_record() {
   metadata_.get_key(kClusterKey, startup_scope_.bind([this](const Result<std::optional<KeyValue>>& entry) {
-    if (!entry) return retry_step(&Node::upgrade_cluster_record, entry.error());
+    if (!entry) return retry_step(&Node::migrate_cluster_record, entry.error());
     const KeyValue stored = entry->value_or(KeyValue());
     const Result<ClusterRecord> record = deserialize_versioned<ClusterRecord>(stored.value);
-    const bool is_own_cluster = record && (!identity_.cluster || identity_.cluster == record->id);
-    if (!is_own_cluster || record->pending_recovery || stored.value.front() == kDataVersion) return load_cluster_id();
+    const bool can_join = record && (!identity_.cluster || identity_.cluster == record->id) &&
+                          runtime_.get_supported_versions().contains(record->version);
+    if (!can_join || record->pending_recovery || stored.value.front() == kDataVersion) return load_cluster_id();
     metadata_.commit_transaction(
         {{{kClusterKey, stored.revision}}, {{kClusterKey, serialize_versioned(*record)}}},
         startup_scope_.bind([this](const Result<std::optional<Revision>>& revision) {
-          if (revision) return upgrade_cluster_record();
-          retry_step(&Node::upgrade_cluster_record, {ErrorCode::kUnavailable, revision.error().message});
+          if (revision) return migrate_cluster_record();
+          retry_step(&Node::migrate_cluster_record, {ErrorCode::kUnavailable, revision.error().message});
         }));
   }));
 }
@@ -90,12 +92,17 @@ void Node::load_cluster_id() {
   // A node that has data never creates a cluster: without its metadata, that data would look unreferenced.
   const auto create_record = [this](std::optional<ClusterRecord>& record, Transaction&) {
     if (record || identity_.cluster) return false;
-    record = ClusterRecord{{runtime_.generate_random()}};
+    record = ClusterRecord{.id = {runtime_.generate_random()}, .version = runtime_.get_supported_versions().newest};
     return true;
   };
   update_record<ClusterRecord>(metadata_, startup_scope_, kClusterKey, create_record, [this](const auto& stored) {
     if (!stored) return retry_step(&Node::load_cluster_id, stored.error());
     ClusterRecord record = stored->record.value_or(ClusterRecord{});
+    // An unfinished recovery has not restored the version yet.
+    if (auto valid = validate_cluster_version(record.version, runtime_.get_supported_versions());
+        !valid && stored->record && !record.pending_recovery) {
+      return runtime_.terminate_process(valid.error());
+    }
     if (record.pending_recovery && !record.id && identity_.cluster) {
       record.id = identity_.cluster;
       return metadata_.commit_transaction(
@@ -115,6 +122,7 @@ void Node::load_cluster_id() {
     Result<void> result = join_cluster(runtime_.get_file_system(), options_.data_directory, record, identity_);
     if (!result) return refuse_metadata(*stored, result.error());
     runtime_.set_cluster_id(record.get_wire_id(), record.get_last_recovery());
+    version_tracker_.emplace(runtime_, server_, guarded_store_, options_.name, record);
     if (guarded_store_ != nullptr) start_rollback_detector(record);
     result = open_archive();
     if (result) result = start_listening();
@@ -151,7 +159,8 @@ void Node::refuse_metadata(const StoredRecord<ClusterRecord>& stored, const Erro
 
 void Node::start_rollback_detector(const ClusterRecord& cluster) {
   rollback_detector_.emplace(runtime_, *guarded_store_, options_.data_directory, identity_, cluster,
-                             std::bind_front(&Node::handle_guard_violation, this));
+                             std::bind_front(&Node::handle_guard_violation, this),
+                             std::bind_front(&VersionTracker::adopt_cluster_value, &*version_tracker_));
 }
 
 Result<void> Node::open_archive() {
@@ -174,7 +183,9 @@ Result<void> Node::start_listening() {
            .incarnation = {runtime_.generate_random()},
            .disk = identity_.disk,
            .boot_id = options_.boot_id,
-           .is_single_machine = is_single_machine};
+           .is_single_machine = is_single_machine,
+           .oldest_version = runtime_.get_supported_versions().oldest,
+           .newest_version = runtime_.get_supported_versions().newest};
   return validate_advertised_address(self_.address);
 }
 

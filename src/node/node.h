@@ -14,6 +14,7 @@
 #include "node/node_options.h"
 #include "node/registration_monitor.h"
 #include "node/rollback_detector.h"
+#include "node/version_tracker.h"
 #include "recovery/recovery_driver.h"
 #include "recovery/report_sender.h"
 #include "recovery/time_recorder.h"
@@ -60,7 +61,7 @@ class Node {
  private:
   // The steps of start-up, in order.
   Result<void> open_data_directory();
-  void upgrade_cluster_record();
+  void migrate_cluster_record();
   void load_cluster_id();
   Result<void> take_part_in_recovery(const StoredRecord<ClusterRecord>& stored);
   void refuse_metadata(const StoredRecord<ClusterRecord>& stored, const Error& error);
@@ -107,6 +108,7 @@ class Node {
   std::unique_ptr<Timer> retry_timer_;
   RpcServer server_;
   RpcClient client_;
+  std::optional<VersionTracker> version_tracker_;
   std::unique_ptr<SynchronizedClock> clock_;
   SharedWatchStore shared_watch_store_{metadata_, kStoryPrefix};  // The mirror's watch feeds the story cache.
   std::optional<LocalMirror> local_mirror_;

@@ -15,7 +15,8 @@ constexpr uint64_t kIntervalsPerBusyWrite = 12;
 
 RollbackDetector::RollbackDetector(Runtime& runtime, GuardedStore& store, std::string directory,
                                    const NodeIdentity& identity, const ClusterRecord& cluster,
-                                   std::function<void(const Error&)> on_violation)
+                                   std::function<void(const Error&)> on_violation,
+                                   std::function<bool(const std::string&)> adopt_cluster_value)
     : runtime_(runtime),
       store_(store),
       file_system_(runtime.get_file_system()),
@@ -34,7 +35,8 @@ RollbackDetector::RollbackDetector(Runtime& runtime, GuardedStore& store, std::s
                     .revision_marker_key = fmt::format("witnesses/{}/{:016x}", identity.name, identity.disk),
                     .rollback_key = kRolledBackKey,
                     .revisions = saved_revisions_,
-                    .on_violation = std::move(on_violation)});
+                    .on_violation = std::move(on_violation),
+                    .adopt_cluster_value = std::move(adopt_cluster_value)});
 }
 
 RollbackDetector::~RollbackDetector() {

@@ -18,7 +18,8 @@ class RollbackDetector {
  public:
   // The references must outlive the rollback detector, and the caller must have locked `directory`.
   RollbackDetector(Runtime& runtime, GuardedStore& store, std::string directory, const NodeIdentity& identity,
-                   const ClusterRecord& cluster, std::function<void(const Error&)> on_violation);
+                   const ClusterRecord& cluster, std::function<void(const Error&)> on_violation,
+                   std::function<bool(const std::string&)> adopt_cluster_value);
   ~RollbackDetector();
 
  private:

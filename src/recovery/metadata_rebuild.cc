@@ -92,6 +92,7 @@ class MetadataRebuild {
     earlier.erase(*input_.cluster.pending_recovery);
     ClusterRecord cluster{
         .id = input_.cluster.id, .recoveries = {earlier.begin(), earlier.end()}, .last_restore = previous.last_restore};
+    cluster.version = previous.version;
     cluster.recoveries.push_back(*input_.cluster.pending_recovery);
     return cluster;
   }

@@ -15,6 +15,13 @@ constexpr Duration kMaxReconnectInterval = 50ms;
 // TCP retransmission backs off exponentially, so after a network partition a new connection recovers sooner.
 constexpr Duration kMaxSilenceDuration = 2s;
 
+// Release 0.4.0 and older ones refuse another version with kUnauthenticated.
+Error translate_version_refusal(const Error& error) {
+  if (error.code != ErrorCode::kUnauthenticated || !error.message.starts_with("received protocol_version="))
+    return error;
+  return make_error(ErrorCode::kIncompatibleVersion, "the server is too old for this client: {}", error.message);
+}
+
 }  // namespace
 
 ClientChannel::ClientChannel(Runtime& runtime, Address address, bool has_priority, const ClusterId& expected_cluster)
@@ -26,11 +33,11 @@ ClientChannel::ClientChannel(Runtime& runtime, Address address, bool has_priorit
       reconnect_interval_(kMinReconnectInterval),
       deadline_timer_(runtime.create_timer()) {}
 
-void ClientChannel::start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
-                               Callback<EncodedMessage> callback) {
+void ClientChannel::start_call(MethodId method, ClusterVersion version, std::string_view body, SharedBytes attachment,
+                               Duration timeout, Callback<EncodedMessage> callback) {
   was_used_ = true;
-  if (auto capacity = check_capacity(body.size() + attachment.size()); !capacity) {
-    runtime_.post_task(scope_.bind([callback = std::move(callback), error = capacity.error()] { callback(error); }));
+  if (auto valid = check_request(version, body.size() + attachment.size()); !valid) {
+    runtime_.post_task(scope_.bind([callback = std::move(callback), error = valid.error()] { callback(error); }));
     return;
   }
   const uint64_t call_id = ++last_call_id_;
@@ -38,10 +45,11 @@ void ClientChannel::start_call(MethodId method, std::string_view body, SharedByt
   calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timeout, std::move(callback)});
   deadlines_.emplace_hint(deadlines_.end(), now + timeout, call_id);
   arm_deadline_timer();
-  send_request(call_id, method, body, std::move(attachment));
+  send_request({.version = version, .method = method, .call_id = call_id}, body, std::move(attachment));
 }
 
-Result<void> ClientChannel::check_capacity(size_t message_size_bytes) const {
+Result<void> ClientChannel::check_request(ClusterVersion version, size_t message_size_bytes) const {
+  if (auto open = check_version_gate(version, runtime_.get_cluster_version()); !open) return open;
   const size_t queued_bytes = state_ == State::kConnected ? connection_->get_queued_bytes() : unsent_size_bytes_;
   if (queued_bytes >= kMaxQueuedRequestBytes) {
     return make_error(ErrorCode::kUnavailable, "send queue to {} is full with {} bytes", address_, queued_bytes);
@@ -49,12 +57,11 @@ Result<void> ClientChannel::check_capacity(size_t message_size_bytes) const {
   return validate_message_size(message_size_bytes);
 }
 
-void ClientChannel::send_request(uint64_t call_id, MethodId method, std::string_view body, SharedBytes attachment) {
-  std::string prefix =
-      encode_frame_prefix({.type = FrameType::kRequest, .method = method, .call_id = call_id}, body, attachment.view());
+void ClientChannel::send_request(const FrameHeader& header, std::string_view body, SharedBytes attachment) {
+  std::string prefix = encode_frame_prefix(header, body, attachment.view());
   if (state_ == State::kConnected) return write_request(prefix, std::move(attachment));
   unsent_size_bytes_ += prefix.size() + attachment.size();
-  unsent_requests_.push_back({call_id, std::move(prefix), std::move(attachment)});
+  unsent_requests_.push_back({header.call_id, std::move(prefix), std::move(attachment)});
   schedule_connection();
 }
 
@@ -97,17 +104,19 @@ void ClientChannel::send_unsent_requests() {
 
 void ClientChannel::write_request(std::string_view frame_prefix, SharedBytes attachment) {
   const ClusterId cluster = runtime_.get_cluster_id() ? runtime_.get_cluster_id() : expected_cluster_;
-  if (std::exchange(sent_cluster_, cluster) != cluster) {
-    ExpectClusterRequest request{cluster};
-    if (runtime_.get_cluster_id()) request.recovery = runtime_.get_recovery_id();
-    connection_->write(encode_frame_prefix({.method = ExpectClusterRequest::kMethod}, serialize(request), {}), {});
+  const ClusterVersion newest_version = runtime_.get_supported_versions().newest;
+  if (sent_expectation_.cluster != cluster || sent_expectation_.newest_version != newest_version) {
+    sent_expectation_ = {.cluster = cluster, .newest_version = newest_version};
+    if (runtime_.get_cluster_id()) sent_expectation_.recovery = runtime_.get_recovery_id();
+    connection_->write(encode_frame_prefix({.method = ExpectClusterRequest::kMethod}, serialize(sent_expectation_), {}),
+                       {});
   }
   connection_->write(frame_prefix, std::move(attachment));
 }
 
 void ClientChannel::close_connection(const Error& cause) {
-  // A peer that fails the handshake, refuses plaintext or has another protocol version has executed no request.
-  const bool is_refused = cause.code == ErrorCode::kUnauthenticated;
+  // A peer that fails the handshake, refuses plaintext or has an incompatible version has executed no request.
+  const bool is_refused = cause.code == ErrorCode::kUnauthenticated || cause.code == ErrorCode::kIncompatibleVersion;
   const Error error =
       state_ == State::kConnected && !is_refused
           ? make_error(ErrorCode::kOutcomeUnknown, "lost the connection to {}: {}", address_, cause.message)
@@ -117,7 +126,7 @@ void ClientChannel::close_connection(const Error& cause) {
   connection_.reset();
   connection_timer_->cancel();
   decoder_ = {};
-  sent_cluster_ = {};
+  sent_expectation_ = {};
   silence_start_time_.reset();
   unsent_requests_.clear();
   unsent_size_bytes_ = 0;
@@ -148,7 +157,7 @@ Result<void> ClientChannel::handle_frame(Frame frame) {
     const Result<ErrorBody> body = deserialize<ErrorBody>(reply->body.view());
     if (!body) return body.error();
     reply = Error{body->code, body->message, body->lost_ranges};
-    if (frame.header.call_id == kNoCallId) return reply.error();
+    if (frame.header.call_id == kNoCallId) return translate_version_refusal(reply.error());
   } else if (frame.header.type != FrameType::kReply) {
     return make_error(ErrorCode::kInvalidArgument, "frame has type={}, expected a reply",
                       static_cast<int>(frame.header.type));

@@ -25,8 +25,8 @@ class ClientChannel {
 
   const Address& get_address() const { return address_; }
 
-  void start_call(MethodId method, std::string_view body, SharedBytes attachment, Duration timeout,
-                  Callback<EncodedMessage> callback);
+  void start_call(MethodId method, ClusterVersion version, std::string_view body, SharedBytes attachment,
+                  Duration timeout, Callback<EncodedMessage> callback);
   // Does nothing if the channel is connecting or connected.
   void schedule_connection();
 
@@ -49,8 +49,8 @@ class ClientChannel {
     SharedBytes attachment;
   };
 
-  Result<void> check_capacity(size_t message_size_bytes) const;
-  void send_request(uint64_t call_id, MethodId method, std::string_view body, SharedBytes attachment);
+  Result<void> check_request(ClusterVersion version, size_t message_size_bytes) const;
+  void send_request(const FrameHeader& header, std::string_view body, SharedBytes attachment);
 
   void open_connection();
   void send_unsent_requests();
@@ -68,7 +68,7 @@ class ClientChannel {
   const Address address_;
   const bool has_priority_;
   const ClusterId& expected_cluster_;
-  ClusterId sent_cluster_;  // Of the connection's last ExpectClusterRequest.
+  ExpectClusterRequest sent_expectation_;  // The connection's last one, or else what a server assumes.
 
   State state_ = State::kIdle;
   bool was_used_ = false;

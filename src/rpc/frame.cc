@@ -31,10 +31,11 @@ Result<void> validate_header(const FrameHeader& header) {
   if (header.header_checksum != compute_header_checksum(header)) {
     return make_error(ErrorCode::kInvalidArgument, "frame header checksum does not match");
   }
-  if (header.version != kProtocolVersion) {
-    return make_error(ErrorCode::kUnauthenticated,
-                      "received protocol_version={}, expected {}; all clients and nodes need the same protocol version",
-                      header.version, kProtocolVersion);
+  if (header.version < kOldestFrameVersion) {
+    const char* sender = header.type == FrameType::kRequest ? "client" : "server";
+    return make_error(ErrorCode::kIncompatibleVersion,
+                      "the {0} is too old: it has protocol_version={1}, expected at least {2}; upgrade the {0}", sender,
+                      header.version, kOldestFrameVersion);
   }
   return validate_message_size(get_payload_size(header));
 }
@@ -93,7 +94,7 @@ Result<void> FrameDecoder::consume_header(std::string_view& input) {
   if (header_size_bytes_ < sizeof(FrameHeader)) return {};
   const auto header = load_value<FrameHeader>(header_bytes_.data());
   Result<void> valid = validate_header(header);
-  if (!valid && valid.error().code == ErrorCode::kUnauthenticated) peer_version_ = header.version;
+  if (!valid && valid.error().code == ErrorCode::kIncompatibleVersion) refused_version_ = header.version;
   return valid;
 }
 

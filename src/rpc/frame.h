@@ -15,7 +15,8 @@
 namespace storylog::rpc {
 
 constexpr std::array<char, 4> kFrameMagic = {'S', 'L', 'O', 'G'};
-constexpr uint8_t kProtocolVersion = 5;
+// The version of the oldest supported clients.
+constexpr ClusterVersion kOldestFrameVersion = 6;
 
 // The call id of a one-way request, and of an error that concerns the whole connection.
 constexpr uint64_t kNoCallId = 0;
@@ -24,7 +25,7 @@ enum class FrameType : uint8_t { kRequest = 1, kReply = 2, kError = 3 };
 
 struct FrameHeader {
   std::array<char, 4> magic = kFrameMagic;
-  uint8_t version = kProtocolVersion;
+  ClusterVersion version = kBaseClusterVersion;  // The one that a request needs. Its reply repeats it.
   FrameType type = FrameType::kRequest;
   MethodId method = 0;
   uint64_t call_id = kNoCallId;
@@ -56,8 +57,9 @@ struct ExpectClusterRequest {
   ClusterId cluster;
   // The last recovery of a node's metadata. A client omits it, so that it keeps its addresses across a recovery.
   std::optional<RecoveryId> recovery;
+  ClusterVersion newest_version = kFirstClusterVersion;  // Of the replies that the sender can read.
 
-  STORYLOG_FIELDS((1, cluster), (2, recovery))
+  STORYLOG_FIELDS((1, cluster), (2, recovery), (95, newest_version))
 };
 
 // Returns kInvalidArgument if a body and attachment of `size_bytes` in total do not fit in a frame.
@@ -72,11 +74,12 @@ std::string encode_frame_prefix(FrameHeader header, std::string_view body, std::
 class FrameDecoder {
  public:
   // Consumes `input` up to the end of the next frame and returns that frame, or consumes all of it and returns
-  // nullopt. After an error the decoder must not be used again. The alert of a TLS server is kUnauthenticated.
+  // nullopt. After an error the decoder must not be used again. The alert of a TLS server is kUnauthenticated,
+  // and a version below kOldestFrameVersion kIncompatibleVersion. Frames of all later versions have the same layout.
   Result<std::optional<Frame>> decode_frame(std::string_view& input);
 
-  // Returns the protocol version for which decode_frame has refused a header, or else kProtocolVersion.
-  uint8_t get_peer_version() const { return peer_version_; }
+  // Returns the version for which decode_frame has refused a header, or else kBaseClusterVersion.
+  ClusterVersion get_refused_version() const { return refused_version_; }
 
  private:
   Result<void> consume_header(std::string_view& input);
@@ -85,7 +88,7 @@ class FrameDecoder {
   std::array<char, sizeof(FrameHeader)> header_bytes_{};
   size_t header_size_bytes_ = 0;
   std::string payload_;
-  uint8_t peer_version_ = kProtocolVersion;
+  ClusterVersion refused_version_ = kBaseClusterVersion;
 };
 
 }  // namespace storylog::rpc

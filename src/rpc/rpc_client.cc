@@ -14,9 +14,9 @@ RpcClient::RpcClient(Runtime& runtime, bool has_priority, std::optional<Duration
 
 RpcClient::~RpcClient() = default;
 
-void RpcClient::call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
-                             Duration timeout, Callback<EncodedMessage> callback) {
-  get_channel(address).start_call(method, body, std::move(attachment), timeout, std::move(callback));
+void RpcClient::call_encoded(const Address& address, MethodId method, ClusterVersion version, std::string_view body,
+                             SharedBytes attachment, Duration timeout, Callback<EncodedMessage> callback) {
+  get_channel(address).start_call(method, version, body, std::move(attachment), timeout, std::move(callback));
 }
 
 void RpcClient::open_connection(const Address& address) { get_channel(address).schedule_connection(); }

@@ -31,12 +31,15 @@ class RpcClient {
   //   kUnavailable     the request was not sent and never will be (no connection, or a full send queue);
   //   kOutcomeUnknown  the request may have been or may still be executed (timeout, or lost connection).
   // It is kUnauthenticated, and was not executed, if the TLS configurations of the two sides do not match.
-  // A request above kMaxMessageBytes is not sent, and gets kInvalidArgument.
+  // It is kIncompatibleVersion, and was not executed, if this client or the request is too old or too new for the
+  // server. In a node, a request with content above Runtime::get_cluster_version is not sent. A request above
+  // kMaxMessageBytes is not sent, and gets kInvalidArgument.
   template <typename Request, typename Function>
   void call(const Address& address, const Request& request, SharedBytes attachment, Duration timeout,
             Function callback) {
     using Reply = typename Request::Reply;
-    call_encoded(address, Request::kMethod, serialize(request), std::move(attachment), timeout,
+    call_encoded(address, Request::kMethod, get_required_version(request), serialization::encode_message(request),
+                 std::move(attachment), timeout,
                  [callback = std::move(callback)](Result<EncodedMessage> message) mutable {
                    if constexpr (std::is_invocable_v<Function, Result<Reply>, SharedBytes>) {
                      callback(decode_reply<Reply>(message), message ? message->attachment : SharedBytes());
@@ -54,7 +57,8 @@ class RpcClient {
   // Sends a request that may be lost. Its reply is awaited only so that a dead connection is replaced.
   template <typename Request>
   void notify(const Address& address, const Request& request) {
-    call_encoded(address, Request::kMethod, serialize(request), {}, 1s, [](const Result<EncodedMessage>&) {});
+    call_encoded(address, Request::kMethod, get_required_version(request), serialization::encode_message(request), {},
+                 1s, [](const Result<EncodedMessage>&) {});
   }
 
   // Connects ahead of the first request, unless there is a connection. Counts as a use. A failure is not reported.
@@ -74,8 +78,8 @@ class RpcClient {
     return reply;
   }
 
-  void call_encoded(const Address& address, MethodId method, std::string_view body, SharedBytes attachment,
-                    Duration timeout, Callback<EncodedMessage> callback);
+  void call_encoded(const Address& address, MethodId method, ClusterVersion version, std::string_view body,
+                    SharedBytes attachment, Duration timeout, Callback<EncodedMessage> callback);
   rpc::ClientChannel& get_channel(const Address& address);
   void schedule_idle_check();
   void close_idle_channels();

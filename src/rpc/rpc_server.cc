@@ -16,12 +16,18 @@ std::shared_ptr<ServerConnection> ReplyChannel::start_reply(size_t size_bytes) c
 }
 
 void ReplyChannel::send_error(const Error& error) const {
-  if (const auto connection = start_reply(error.message.size())) connection->send_error(call_id_, error);
+  if (const auto connection = start_reply(error.message.size()))
+    connection->send_error({.version = frame_version_, .call_id = call_id_}, error);
 }
 
-void ReplyChannel::send_encoded(std::string_view body, SharedBytes attachment) const {
+void ReplyChannel::send_encoded(ClusterVersion version, std::string_view body, SharedBytes attachment) const {
+  if (version > kBaseClusterVersion) {
+    if (auto open = check_version_gate(version, get_permitted_version()); !open) {
+      return send_error(make_error(ErrorCode::kOutcomeUnknown, "cannot send the reply: {}", open.error().message));
+    }
+  }
   if (const auto connection = start_reply(body.size() + attachment.size()))
-    connection->send_reply(call_id_, body, std::move(attachment));
+    connection->send_reply({.version = frame_version_, .call_id = call_id_}, body, std::move(attachment));
 }
 
 bool ReplyChannel::is_connected() const {
@@ -32,6 +38,11 @@ bool ReplyChannel::is_connected() const {
 size_t ReplyChannel::get_queued_bytes() const {
   const auto connection = connection_.lock();
   return connection ? connection->get_queued_bytes() : 0;
+}
+
+ClusterVersion ReplyChannel::get_permitted_version() const {
+  const auto connection = connection_.lock();
+  return connection ? connection->get_permitted_version() : kBaseClusterVersion;
 }
 
 void ReplyChannel::raise_connection_priority() const {
@@ -66,6 +77,14 @@ std::vector<MethodStatistics> RpcServer::list_statistics() const {
     if (method.statistics.request_count > 0) statistics.push_back(method.statistics);
   }
   return statistics;
+}
+
+std::map<ClusterVersion, uint64_t> RpcServer::count_client_connections() const {
+  std::map<ClusterVersion, uint64_t> counts;
+  for (const auto& [connection_id, connection] : connections_) {
+    if (connection->is_client()) ++counts[connection->get_peer_version()];
+  }
+  return counts;
 }
 
 void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {

@@ -32,13 +32,16 @@ struct MethodStatistics {
 class ReplyChannel {
  public:
   ReplyChannel() = default;
-  ReplyChannel(std::weak_ptr<ServerConnection> connection, uint64_t call_id)
-      : connection_(std::move(connection)), call_id_(call_id) {}
+  ReplyChannel(std::weak_ptr<ServerConnection> connection, uint64_t call_id, ClusterVersion frame_version)
+      : connection_(std::move(connection)), call_id_(call_id), frame_version_(frame_version) {}
 
   void send_error(const Error& error) const;
   bool is_connected() const;
   // Returns the reply bytes that wait for this client to read them.
   size_t get_queued_bytes() const;
+  // Returns the highest version of the content that a reply may have, which both the caller and the cluster permit.
+  // A reply with newer content is replaced by kOutcomeUnknown.
+  ClusterVersion get_permitted_version() const;
   // See Connection::raise_priority.
   void raise_connection_priority() const;
 
@@ -51,7 +54,7 @@ class ReplyChannel {
   bool require_right(Right right, std::string_view path) const;
 
  protected:
-  void send_encoded(std::string_view body, SharedBytes attachment) const;
+  void send_encoded(ClusterVersion version, std::string_view body, SharedBytes attachment) const;
 
  private:
   friend class RpcServer;
@@ -61,6 +64,7 @@ class ReplyChannel {
 
   std::weak_ptr<ServerConnection> connection_;
   uint64_t call_id_ = 0;
+  ClusterVersion frame_version_ = kBaseClusterVersion;
   std::shared_ptr<const TokenRights> rights_;
   MethodStatistics* statistics_ = nullptr;  // Outlives the connection.
   MonotonicTime dispatch_time_;
@@ -73,7 +77,7 @@ class Responder : public ReplyChannel {
   explicit Responder(ReplyChannel channel) : ReplyChannel(std::move(channel)) {}
 
   void send_reply(const Reply& reply, SharedBytes attachment = {}) const {
-    send_encoded(serialize(reply), std::move(attachment));
+    send_encoded(get_required_version(reply), serialization::encode_message(reply), std::move(attachment));
   }
   void send_result(const Result<Reply>& result) const { result ? send_reply(*result) : send_error(result.error()); }
 };
@@ -104,6 +108,8 @@ class RpcServer {
 
   // Omits the methods that have had no request.
   std::vector<MethodStatistics> list_statistics() const;
+  // Returns the number of open connections of clients, by the newest version that the client supports.
+  std::map<ClusterVersion, uint64_t> count_client_connections() const;
 
   // `handler` takes (Request, Responder<Request::Reply>) or (Request, SharedBytes attachment, Responder<...>);
   // for a notification it takes (Request), and the reply is empty.

@@ -34,16 +34,17 @@ ServerConnection::ServerConnection(Runtime& runtime, std::unique_ptr<Connection>
   });
 }
 
-void ServerConnection::send_reply(uint64_t call_id, std::string_view body, SharedBytes attachment) {
+void ServerConnection::send_reply(rpc::FrameHeader header, std::string_view body, SharedBytes attachment) {
   if (auto result = rpc::validate_message_size(body.size() + attachment.size()); !result) {
-    return send_error(call_id, make_error(ErrorCode::kOutcomeUnknown, "reply {}", result.error().message));
+    return send_error(header, make_error(ErrorCode::kOutcomeUnknown, "reply {}", result.error().message));
   }
-  send_frame({.type = rpc::FrameType::kReply, .call_id = call_id}, body, std::move(attachment));
+  header.type = rpc::FrameType::kReply;
+  send_frame(header, body, std::move(attachment));
 }
 
-void ServerConnection::send_error(uint64_t call_id, const Error& error) {
-  send_frame({.type = rpc::FrameType::kError, .call_id = call_id},
-             serialize(rpc::ErrorBody{error.code, error.message, error.lost_ranges}), {});
+void ServerConnection::send_error(rpc::FrameHeader header, const Error& error) {
+  header.type = rpc::FrameType::kError;
+  send_frame(header, serialize(rpc::ErrorBody{error.code, error.message, error.lost_ranges}), {});
 }
 
 void ServerConnection::handle_data(std::string_view bytes) {
@@ -71,11 +72,22 @@ void ServerConnection::handle_request(rpc::Frame&& frame) {
     expectation_ = *request;
     return;
   }
-  ReplyChannel channel(weak_from_this(), frame.header.call_id);
+  ReplyChannel channel(weak_from_this(), frame.header.call_id, frame.header.version);
   if (auto matched = validate_expectation(expectation_, runtime_); !matched) return channel.send_error(matched.error());
+  if (auto valid = check_request_version(frame.header.version); !valid) return channel.send_error(valid.error());
   const bool is_guarded = handlers_.on_untrusted_request && !connection_->has_trusted_certificate();
   const auto& handler = is_guarded ? handlers_.on_untrusted_request : handlers_.on_request;
   handler({frame.header.method, std::move(frame.message), std::move(channel)});
+}
+
+Result<void> ServerConnection::check_request_version(ClusterVersion version) const {
+  const ClusterVersion cluster_version = runtime_.get_cluster_version();
+  // A node may have learned of a finalized upgrade before this one, and must retry.
+  if (version <= cluster_version || expectation_.recovery) return check_version_gate(version, cluster_version);
+  return make_error(ErrorCode::kIncompatibleVersion,
+                    "the client is too new: its request has protocol_version={}, but the cluster has version {}; "
+                    "upgrade the nodes, and run `storylog upgrade finalize`",
+                    version, cluster_version);
 }
 
 void ServerConnection::send_frame(const rpc::FrameHeader& header, std::string_view body, SharedBytes attachment) {
@@ -91,9 +103,10 @@ void ServerConnection::send_frame(const rpc::FrameHeader& header, std::string_vi
 void ServerConnection::reject_stream(const Error& error) {
   const CallbackScope::Observer lifetime = scope_.create_observer();
   STORYLOG_LOG(kDebug, "closing a connection: {}", error.message);
-  // A peer decodes only frames of its own version, and learns from this one that no request has run.
-  send_frame({.version = decoder_.get_peer_version(), .type = rpc::FrameType::kError},
-             serialize(rpc::ErrorBody{error.code, error.message}), {});
+  // The peer would conclude from kIncompatibleVersion that no request of the connection has run.
+  const bool has_unknown_outcome = error.code == ErrorCode::kIncompatibleVersion && last_call_id_ != rpc::kNoCallId;
+  send_error({.version = decoder_.get_refused_version()},
+             {has_unknown_outcome ? ErrorCode::kOutcomeUnknown : error.code, error.message});
   if (lifetime.expired()) return;
   close_timer_ = runtime_.create_timer();
   close_timer_->start(kCloseDelay, [this] { close_connection(); });

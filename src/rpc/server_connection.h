@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string_view>
@@ -26,8 +27,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   ServerConnection& operator=(const ServerConnection&) = delete;
 
   // Closes the connection instead if the client has left too many reply bytes unread.
-  void send_reply(uint64_t call_id, std::string_view body, SharedBytes attachment);
-  void send_error(uint64_t call_id, const Error& error);
+  // `header` supplies the version and the call id.
+  void send_reply(rpc::FrameHeader header, std::string_view body, SharedBytes attachment);
+  void send_error(rpc::FrameHeader header, const Error& error);
 
   void raise_priority() {
     if (connection_) connection_->raise_priority();
@@ -37,9 +39,15 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   bool is_open() const { return connection_ && !close_timer_; }
   size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
 
+  // Returns whether the peer has made a call, and is not a node.
+  bool is_client() const { return last_call_id_ != rpc::kNoCallId && !expectation_.recovery; }
+  ClusterVersion get_peer_version() const { return expectation_.newest_version; }
+  ClusterVersion get_permitted_version() const { return std::min(get_peer_version(), runtime_.get_cluster_version()); }
+
  private:
   void handle_data(std::string_view bytes);
   void handle_request(rpc::Frame&& frame);
+  Result<void> check_request_version(ClusterVersion version) const;
   void send_frame(const rpc::FrameHeader& header, std::string_view body, SharedBytes attachment);
   void reject_stream(const Error& error);
   void close_connection();

@@ -8,6 +8,7 @@
 #include <memory>
 #include <string_view>
 
+#include "core/cluster_version.h"
 #include "core/identifiers.h"
 #include "core/units.h"
 #include "runtime/file_system.h"
@@ -101,7 +102,20 @@ class Runtime {
     recovery_ = recovery;
   }
 
+  // The versions that this process can read and write. Only tests change them, to stand in for another release.
+  VersionRange get_supported_versions() const { return supported_versions_; }
+  void set_supported_versions(VersionRange versions) {
+    supported_versions_ = versions;
+    cluster_version_ = versions.newest;
+  }
+  // The highest version of the content that this loop may write or accept. A node follows its cluster's, which never
+  // decreases. A client has its newest one, because servers refuse what the cluster does not permit.
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
+
  private:
+  VersionRange supported_versions_ = get_release_versions();
+  ClusterVersion cluster_version_ = supported_versions_.newest;
   ClusterId cluster_;
   RecoveryId recovery_;
 };

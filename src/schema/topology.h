@@ -31,10 +31,13 @@ struct NodeRecord {
   DiskId disk;
   std::string boot_id;             // Of the kernel.
   bool is_single_machine = false;  // `machine` is the node's name because of cluster.single_machine.
+  // The cluster versions that the node's release supports. Zero for release 0.4.0 and older ones.
+  ClusterVersion oldest_version = 0;
+  ClusterVersion newest_version = 0;
 
   // Field 6 is reserved: version 0.1.0 stored a core count in it.
   STORYLOG_FIELDS((1, name), (2, address), (3, role), (4, zone), (5, machine), (7, incarnation), (8, disk),
-                  (9, boot_id), (10, is_single_machine))
+                  (9, boot_id), (10, is_single_machine), (95, oldest_version), (96, newest_version))
 };
 
 // Identifies the machine of a NodeRecord.

@@ -13,7 +13,7 @@ def open_stream(cluster):
 
 MALFORMED_FRAMES = {
     "magic number": b"GET / HTTP/1.0\r\n\r\n",
-    "protocol_version=1, expected 5": encode_frame(version=1),
+    "protocol_version=1, expected at least 6": encode_frame(version=1),
     "header checksum": encode_frame()[:-4] + bytes(4),
     "payload checksum": encode_frame(b"body")[:-1] + b"!",
     "exceeds the limit": encode_frame(attachment_bytes=2**32 - 1),

@@ -143,9 +143,12 @@ class SimulatedMetadata::Client final : public GuardedStore {
  private:
   using Request = std::function<void(bool has_arrived)>;
 
-  bool is_guard_violated() const {
-    return guard_ && (store_.get_key(guard_->cluster_key).value_or(KeyValue{}).value != guard_->cluster_value ||
-                      store_.get_key(guard_->rollback_key));
+  bool is_guard_violated() {
+    if (!guard_) return false;
+    const std::string value = store_.get_key(guard_->cluster_key).value_or(KeyValue{}).value;
+    if (value != guard_->cluster_value && loop_.is_alive && guard_->adopt_cluster_value(value))
+      guard_->cluster_value = value;
+    return value != guard_->cluster_value || store_.get_key(guard_->rollback_key);
   }
 
   template <typename T>

@@ -6,6 +6,7 @@ import struct
 
 HEADER_WITHOUT_CHECKSUM = struct.Struct("<4sBBHQIII")
 HEADER_SIZE_BYTES = 32
+VERSION = 6
 REQUEST, REPLY, ERROR = 1, 2, 3
 GET_TIME_METHOD = 1
 
@@ -18,7 +19,9 @@ def compute_checksum(data, seed=0):
     return xxh3(data, len(data), seed) & 0xFFFFFFFF
 
 
-def encode_frame(body=b"", *, call_id=1, version=5, frame_type=REQUEST, method=GET_TIME_METHOD, attachment_bytes=0):
+def encode_frame(
+    body=b"", *, call_id=1, version=VERSION, frame_type=REQUEST, method=GET_TIME_METHOD, attachment_bytes=0
+):
     checksum = compute_checksum(body, seed=xxh3(b"", 0, 0))
     fields = (b"SLOG", version, frame_type, method, call_id, len(body), attachment_bytes, checksum)
     header = HEADER_WITHOUT_CHECKSUM.pack(*fields)

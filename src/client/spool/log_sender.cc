@@ -9,10 +9,10 @@ constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
 // Until the cluster answers, more would only occupy memory.
 constexpr uint64_t kMaxProbeBytes = 64 * kKiB;
 
-// A user can replace credentials and raise a quota, after which the same events are accepted in order.
+// A user can replace credentials, raise a quota and upgrade, after which the same events are accepted in order.
 bool needs_resend(ErrorCode code) {
   return is_retryable(code) || code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
-         code == ErrorCode::kQuotaExceeded;
+         code == ErrorCode::kQuotaExceeded || code == ErrorCode::kIncompatibleVersion;
 }
 
 }  // namespace

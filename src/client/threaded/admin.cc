@@ -6,6 +6,7 @@
 #include "client/threaded/client_thread.h"
 #include "schema/quota_messages.h"
 #include "schema/token_messages.h"
+#include "schema/upgrade_messages.h"
 #include "tls/token_secret.h"
 
 namespace storylog {
@@ -107,6 +108,14 @@ Result<std::vector<NodeDescription>> Admin::list_nodes() const {
   Result<ListNodesReply> reply = call_coordinator(*thread_, ListNodesRequest{}, timeout_);
   if (!reply) return reply.error();
   return std::move(reply->nodes);
+}
+
+Result<UpgradeStatus> Admin::get_upgrade_status() const {
+  return call_coordinator(*thread_, UpgradeRequest{}, timeout_);
+}
+
+Result<UpgradeStatus> Admin::finalize_upgrade() const {
+  return call_coordinator(*thread_, UpgradeRequest{.finalizes = true}, timeout_);
 }
 
 Result<void> Admin::drain_node(std::string name) const {

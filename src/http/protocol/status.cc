@@ -19,6 +19,7 @@ Status get_error_status(ErrorCode code) {
       return Status::kNotFound;
     case ErrorCode::kOperationIdConflict:
     case ErrorCode::kLeaseLost:
+    case ErrorCode::kIncompatibleVersion:
       return Status::kConflict;
     case ErrorCode::kExpired:
       return Status::kGone;

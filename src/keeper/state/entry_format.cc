@@ -42,8 +42,16 @@ Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload) 
 }
 
 void EntryBuilder::add_section(Section section) {
+  STORYLOG_CHECK(get_value_gate(section.type) <= version_, "type={} version={}", static_cast<int>(section.type),
+                 version_);
   size_bytes_ += kSectionHeaderBytes + section.body.size();
   sections_.push_back(std::move(section));
+}
+
+void EntryBuilder::add_version_section(ClusterVersion version) {
+  STORYLOG_CHECK(version >= version_, "version={} previous={}", version, version_);
+  version_ = version;
+  add_section({SectionType::kClusterVersion, {}, SharedBytes(std::string(view_bytes(version)))});
 }
 
 EntryContent EntryBuilder::take_content() {

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "core/cluster_version.h"
 #include "core/compressed_batch.h"
 #include "core/event_record.h"
 #include "keeper/ids/id_table.h"
@@ -15,17 +16,23 @@
 namespace storylog::keeper {
 
 enum class SectionType : uint8_t {
-  kEvents = 1,            // Event records.
-  kImportedIds = 2,       // Id entries.
-  kShardRecord = 3,       // A serialized ShardRecord, which replaces the shard's previous one.
-  kShardRemoval = 4,      // Empty.
-  kCompressedEvents = 5,  // A digest of each event, and the client's frames of their records.
-  kLogLoss = 6,           // Empty. Committed entries after the previous one are lost, which suspends the shards.
-  kRegistration = 7,      // Ids that another shard may store. See encode_registration.
-  kDictionary = 8,        // A zstd dictionary, which the shard's frames may use until the next snapshot.
-  kGroupedEvents = 9,     // Event groups, and then the body of kCompressedEvents.
-  kLeaseClock = 12,       // The partition's lease clock in nanoseconds, as an int64. It names no shard.
+  kEvents = 1,             // Event records.
+  kImportedIds = 2,        // Id entries.
+  kShardRecord = 3,        // A serialized ShardRecord, which replaces the shard's previous one.
+  kShardRemoval = 4,       // Empty.
+  kCompressedEvents = 5,   // A digest of each event, and the client's frames of their records.
+  kLogLoss = 6,            // Empty. Committed entries after the previous one are lost, which suspends the shards.
+  kRegistration = 7,       // Ids that another shard may store. See encode_registration.
+  kDictionary = 8,         // A zstd dictionary, which the shard's frames may use until the next snapshot.
+  kGroupedEvents = 9,      // Event groups, and then the body of kCompressedEvents.
+  kLeaseClock = 12,        // The partition's lease clock in nanoseconds, as an int64. It names no shard.
+  kClusterVersion = 20,    // One byte: the cluster version of this and all later entries.
+  kNextReleaseTest = 255,  // Has no effect. Tests log it as the gated section of a later release.
 };
+
+constexpr ClusterVersion get_value_gate(SectionType type) {
+  return type == SectionType::kNextReleaseTest ? kBaseClusterVersion + 1 : kBaseClusterVersion;
+}
 
 struct EntrySection {
   SectionType type = SectionType::kEvents;
@@ -64,7 +71,14 @@ class EntryBuilder {
     Timestamp first_stamp;
   };
 
+  // `version` is the one that the log has after its last entry.
+  explicit EntryBuilder(ClusterVersion version = kBaseClusterVersion) : version_(version) {}
+
+  // Requires that the type's gate is at most get_version().
   void add_section(Section section);
+  // Adds a section of type kClusterVersion. Requires version >= get_version().
+  void add_version_section(ClusterVersion version);
+  ClusterVersion get_version() const { return version_; }
 
   size_t get_size_bytes() const { return size_bytes_; }
 
@@ -72,6 +86,7 @@ class EntryBuilder {
   EntryContent take_content();
 
  private:
+  ClusterVersion version_;
   std::vector<Section> sections_;
   size_t size_bytes_ = 0;
 };

@@ -83,6 +83,7 @@ Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserv
   index_bytes_ = 0;
   lease_clock_ = {};
   open_claim_shard_count_ = 0;
+  version_ = kFirstClusterVersion;
   if (auto applied = apply_sections(entry, observer); !applied) return applied;
   for (auto& [story_id, story] : stories_) story.ids.skip_trimmed_ids();
   return {};
@@ -131,6 +132,18 @@ Result<void> PartitionState::apply_sections(const LogEntry& entry, ShardObserver
 
 Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySection& section,
                                            ShardObserver& observer) {
+  if (get_value_gate(section.type) > std::max(version_, kBaseClusterVersion)) {
+    return make_error(ErrorCode::kDataLoss, "section has type={}, which version={} lacks",
+                      static_cast<int>(section.type), version_);
+  }
+  if (section.type == SectionType::kNextReleaseTest) return {};
+  if (section.type == SectionType::kClusterVersion) {
+    if (section.body.size() != sizeof version_) {
+      return make_error(ErrorCode::kDataLoss, "version section has {} bytes", section.body.size());
+    }
+    version_ = std::max(version_, load_value<ClusterVersion>(section.body.data()));
+    return {};
+  }
   if (section.type == SectionType::kShardRecord) {
     Result<ShardRecord> record = deserialize<ShardRecord>(section.body);
     if (!record) return record.error();

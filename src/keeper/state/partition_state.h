@@ -65,6 +65,9 @@ class PartitionState {
   Duration get_lease_clock() const { return lease_clock_; }
   // Returns whether ShardRecord::has_open_claims holds for any shard.
   bool has_open_claims() const { return open_claim_shard_count_ > 0; }
+  // Returns the last logged cluster version. A change in how entries are applied depends on it, and not on the node's
+  // version, so that all replicas make that change at the same index.
+  ClusterVersion get_version() const { return version_; }
   // Returns whether the last applied entry ended an open shard.
   bool has_ended_shard() const { return has_ended_shard_; }
   const StoredShard* find_shard(ShardId shard) const;
@@ -106,6 +109,7 @@ class PartitionState {
   Timestamp clock_;
   Duration lease_clock_{};
   size_t open_claim_shard_count_ = 0;
+  ClusterVersion version_ = kFirstClusterVersion;
   std::unordered_map<StoryId, StoredStory> stories_;
   std::unordered_map<ShardId, StoredShard> shards_;
   std::set<ShardId> unpublished_shards_;

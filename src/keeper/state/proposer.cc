@@ -23,7 +23,11 @@ size_t estimate_section_bytes(const ShardRecord& record) {
 }  // namespace
 
 Proposer::Proposer(ReplicatedLog& log, const PartitionState& state, const KeeperOptions& options)
-    : log_(log), state_(state), options_(options), last_snapshot_time_(state.get_clock()) {
+    : log_(log),
+      state_(state),
+      options_(options),
+      builder_(state.get_version()),
+      last_snapshot_time_(state.get_clock()) {
   shards_.reserve(state.get_shards().size());
   for (const auto& [shard_id, shard] : state.get_shards()) {
     shards_.emplace(shard_id, shard.record);
@@ -212,6 +216,13 @@ void Proposer::release_refused_events() {
   }
 }
 
+void Proposer::raise_version(ClusterVersion version) {
+  if (version <= get_version()) return;
+  if (builder_.get_size_bytes() > 0) log_.flush_entry();
+  builder_.add_version_section(version);
+  log_.flush_entry();
+}
+
 void Proposer::maintain_snapshots() {
   const Timestamp now = log_.advance_clock();
   if (now - last_snapshot_time_ >= options_.snapshot_interval) release_refused_events();
@@ -228,6 +239,7 @@ void Proposer::maintain_snapshots() {
 
 void Proposer::log_snapshot() {
   if (builder_.get_size_bytes() > 0) log_.flush_entry();
+  if (get_version() > kFirstClusterVersion) builder_.add_version_section(get_version());
   for (const auto& [shard_id, record] : shards_) add_shard_section(record);
   if (logged_lease_clock_ != 0ns) add_lease_clock_section();
   logged_dictionaries_.clear();

@@ -79,6 +79,11 @@ class Proposer {
   // Returns the size of everything that waits for a commit.
   size_t get_backlog_bytes() const;
 
+  // Returns the cluster version in which the next entry will be applied. What a leader may log depends on it alone.
+  ClusterVersion get_version() const { return builder_.get_version(); }
+  // Logs `version` in an entry of its own, unless the log has reached it.
+  void raise_version(ClusterVersion version);
+
   // Removes expired shards once per snapshot, and logs a snapshot if one is due.
   void maintain_snapshots();
   // Call it before adding an event of `shard` at `timestamp`, and before reading the clock for it. If the event would

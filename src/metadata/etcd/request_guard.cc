@@ -27,17 +27,36 @@ void RequestGuard::send_request(const Operation& operation, json::object request
 }
 
 void RequestGuard::send_operations(json::array operations, Callback<json::object> callback) {
-  const auto on_reply = [this, callback = std::move(callback)](Result<json::object> reply) {
+  const auto request = std::make_shared<json::object>();
+  (*request)["compare"] = encode_conditions(true);
+  (*request)["success"] = std::move(operations);
+  const auto on_reply = [this, request, sent_value = guard_.cluster_value,
+                         callback = std::move(callback)](Result<json::object> reply) {
     const Result<std::optional<Revision>> revision =
         reply ? MessageCodec::decode_transaction_reply(*reply) : reply.error();
     if (!revision) return callback(revision.error());
-    if (!*revision) return report_violation(callback);
+    if (!*revision) return handle_mismatch(sent_value, request->at("success").as_array(), callback);
     observe_revision(**revision);
     callback(std::move(reply));
   };
-  client_.send_request(kTransactionOperation.target,
-                       serialize_request({{"compare", encode_conditions(true)}, {"success", std::move(operations)}}),
-                       on_reply);
+  client_.send_request(kTransactionOperation.target, serialize_request(*request), on_reply);
+}
+
+// A finalized upgrade changes the cluster's record, which must fail no request.
+void RequestGuard::handle_mismatch(const std::string& sent_value, json::array operations,
+                                   const Callback<json::object>& callback) {
+  const auto on_read = [=, this, operations = std::move(operations)](const Result<json::object>& reply) {
+    const Result<RangePage> page = reply ? codec_.decode_range_reply(*reply) : reply.error();
+    if (!page) return callback(page.error());
+    const std::vector<KeyValue>& entries = page->listing.entries;
+    if (entries.empty() || entries.front().value == sent_value || !guard_.adopt_cluster_value(entries.front().value)) {
+      return report_violation(callback);
+    }
+    guard_.cluster_value = entries.front().value;
+    send_operations(operations, callback);
+  };
+  client_.send_request(kRangeOperation.target, serialize_request(codec_.encode_get_request(guard_.cluster_key)),
+                       on_read);
 }
 
 void RequestGuard::observe_revision(Revision revision) {

@@ -26,6 +26,7 @@ class RequestGuard {
  private:
   json::array encode_conditions(bool is_revision_marker_current) const;
   Result<json::object> unwrap_reply(const Operation& operation, json::object& reply);
+  void handle_mismatch(const std::string& sent_value, json::array operations, const Callback<json::object>& callback);
   void report_violation(Callback<json::object> callback);
 
   GatewayClient& client_;

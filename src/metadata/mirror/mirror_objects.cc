@@ -51,8 +51,14 @@ Result<std::optional<MirrorObject>> read_mirror_object(ObjectStore& store, const
     Result<MirrorObject> object = deserialize_versioned<MirrorObject>(*content);
     if (!object) return make_error(object.error().code, "metadata object {}: {}", info.key, object.error().message);
     if (const auto cluster = object->values.find(kClusterKey); cluster != object->values.end()) {
-      if (const auto record = deserialize_versioned<ClusterRecord>(cluster->second))
+      if (const auto record = deserialize_versioned<ClusterRecord>(cluster->second)) {
+        if (record->version > get_release_versions().newest) {
+          return make_error(ErrorCode::kIncompatibleVersion,
+                            "metadata object {} has cluster_version={}; it needs a newer release", info.key,
+                            record->version);
+        }
         object->recovery = record->get_last_recovery();
+      }
     }
     return std::move(*object);
   }

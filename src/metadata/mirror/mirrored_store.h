@@ -22,6 +22,7 @@ class MirroredStore final : public MetadataStore {
   // The references must outlive the store.
   MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self);
 
+  ClusterVersion get_cluster_version() const override { return store_.get_cluster_version(); }
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
   void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override;
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override;

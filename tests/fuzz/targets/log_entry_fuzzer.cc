@@ -5,6 +5,8 @@
 namespace storylog::fuzz {
 namespace {
 
+constexpr ClusterVersion kAnyVersion = UINT8_MAX;
+
 void check_id_entries(std::string_view bytes) {
   const auto entries = keeper::parse_id_entries(bytes);
   if (!entries) return;
@@ -17,7 +19,7 @@ void check_id_entries(std::string_view bytes) {
 }  // namespace
 
 std::string generate_seed(ValueGenerator& generator) {
-  keeper::EntryBuilder builder;
+  keeper::EntryBuilder builder(kAnyVersion);
   do {
     builder.add_section({generator.draw_value<keeper::SectionType>(), generator.draw_value<ShardId>(),
                          SharedBytes(generator.draw_bytes(100)), generator.draw_value<Timestamp>()});
@@ -28,7 +30,7 @@ std::string generate_seed(ValueGenerator& generator) {
 bool check_input(std::string_view input) {
   const auto sections = keeper::parse_entry_payload(input);
   if (!sections || sections->empty()) return false;
-  keeper::EntryBuilder builder;
+  keeper::EntryBuilder builder(kAnyVersion);
   for (const keeper::EntrySection& section : *sections) {
     check_id_entries(section.body);
     if (const auto events = keeper::parse_compressed_events(section.body)) {

@@ -82,6 +82,7 @@ class KeeperFixture : public testing::Test {
     return wait_for_reply(send_request(get_leader_index(partition), request));
   }
 
+  SimulatedProcess& get_process(size_t keeper_index) { return *keepers_.at(keeper_index).process; }
   size_t get_leader_index(PartitionId partition) const;
   void change_leader(PartitionId partition, size_t keeper_index, bool keeps_uncommitted_entries = true);
   // Discards the state of the partition's follower, which then replays the untrimmed log.

@@ -1,0 +1,101 @@
+"""The next release is a build that also supports cluster version 7."""
+
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import storylog
+from support import cli
+from support.http_client import HttpClient
+from support.waiting import wait_until
+
+CURRENT_BINARY = cli.STORYLOG_BINARY
+NEXT_BINARY = cli.BUILD_DIRECTORY / "test_bin/storylog_next_release"
+
+
+def read_status(cluster):
+    """Waits until every node has answered."""
+
+    def read_complete_status():
+        status = cluster.run_client_command("upgrade", "status").record
+        return all(node["release"] for node in status["nodes"]) and status
+
+    return wait_until(read_complete_status)
+
+
+def list_node_names(cluster):
+    return sorted(node["name"] for node in cluster.list_nodes() if node["role"] != "etcd")
+
+
+@pytest.fixture
+def restart_node(monkeypatch):
+    def restart_with_binary(cluster, name, binary, **options):
+        if cluster.get_node(name)["pid"]:
+            cluster.kill_node(name, signal.SIGTERM)
+        with monkeypatch.context() as patch:
+            patch.setattr(cli, "STORYLOG_BINARY", binary)
+            return cluster.run_local_command("restart", name, **options)
+
+    return restart_with_binary
+
+
+def test_every_interface_lists_the_versions_of_nodes_and_clients(shared_cluster):
+    status = read_status(shared_cluster)
+    assert (status["cluster_version"], status["can_finalize"]) == (6, False)
+    assert [node["name"] for node in status["nodes"]] == list_node_names(shared_cluster)
+    assert status["nodes"][0] == {
+        "name": "coordinator-0",
+        "role": "coordinator",
+        "release": storylog.__version__,
+        "cluster_version": 6,
+        "oldest_version": 6,
+        "newest_version": 6,
+    }
+    assert HttpClient(shared_cluster).send_request("/v1/upgrade").record.keys() == status.keys()
+    with storylog.connect(shared_cluster.endpoint) as client:
+        admin = client.admin()
+        assert wait_until(lambda: admin.get_upgrade_status().clients)[0].version == 6
+        assert admin.finalize_upgrade().cluster_version == 6
+
+
+def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster, restart_node):
+    first_name, *other_names = list_node_names(cluster)
+    for name in other_names:
+        restart_node(cluster, name, NEXT_BINARY)
+    refusal = cluster.run_client_command("upgrade", "finalize", expected_status=1).record
+    assert refusal["error"] == "INVALID_ARGUMENT"
+    assert f"above 6: {first_name};" in refusal["message"]
+
+    restart_node(cluster, first_name, NEXT_BINARY)
+    assert read_status(cluster)["can_finalize"]
+    restart_node(cluster, "keeper-0", CURRENT_BINARY)
+    status = read_status(cluster)
+    assert (status["cluster_version"], status["can_finalize"]) == (6, False)
+    restart_node(cluster, "keeper-0", NEXT_BINARY)
+
+    # Each append creates a story, so requests to etcd are under way while its record changes.
+    stories, is_finalized = [], threading.Event()
+
+    def append_to_new_stories(client):
+        while not is_finalized.is_set() or not stories:
+            client.story(f"lab/story-{len(stories)}").append("payload")
+            stories.append(f"lab/story-{len(stories)}")
+
+    with storylog.connect(cluster.endpoint) as client, ThreadPoolExecutor() as executor:
+        appends = executor.submit(append_to_new_stories, client)
+        try:
+            wait_until(lambda: stories or appends.done())
+            assert cluster.run_client_command("upgrade", "finalize").record["cluster_version"] == 7
+            assert {node["cluster_version"] for node in read_status(cluster)["nodes"]} == {7}
+        finally:
+            is_finalized.set()
+        appends.result()
+    assert len(cluster.replay_events("lab")) == len(stories)
+    assert not [name for name in list_node_names(cluster) if "refusing etcd" in cluster.read_log(name)]
+
+    restart_node(cluster, "keeper-0", CURRENT_BINARY, expected_status=1)
+    assert "this release is too old for cluster_version=7" in cluster.read_log("keeper-0")
+    restart_node(cluster, "keeper-0", NEXT_BINARY)
+    cluster.run_client_command("status", "--wait=2m")
