@@ -119,12 +119,14 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [event-loop](event-loop.md): epoll instead of Boost.Asio
 - [serialization](serialization.md): Message encoding and field numbers
+- [cluster-version](cluster-version.md): One version and one gate for rolling upgrades
 - [retries-and-callbacks](retries-and-callbacks.md): One mechanism for retries, and one rule for callbacks
 - [shared-requests](shared-requests.md): One request coalescer and one cache
 - [simplification](simplification.md): What removing duplicate mechanisms cost and gained
 
 ## Testing
 
+- [ci-phases](ci-phases.md): Concurrent phases and shared caches in CI
 - [simulation](simulation.md): The design of the simulation, and the bugs that it found
 - [fault-testing](fault-testing.md): Recording and checking real clusters
 - [fuzzing-and-sanitizers](fuzzing-and-sanitizers.md): Fuzzing behind checksums

@@ -55,8 +55,9 @@ class EtcdLoad : public testing::Test {
       SimulatedProcess& process = simulator_.start_process(fmt::format("node-{}", index));
       const auto& store =
           process.emplace<std::unique_ptr<GuardedStore>>(*create_etcd_store(process, process.get_network(), options));
-      process.emplace<RollbackDetector>(process, *store, "/", NodeIdentity{.role = role}, ClusterRecord{},
-                                        [](const Error&) {});
+      process.emplace<RollbackDetector>(
+          process, *store, "/", NodeIdentity{.role = role}, ClusterRecord{}, [](const Error&) {},
+          [](const std::string&) { return false; });
     }
     simulator_.run_for(20s);
   }

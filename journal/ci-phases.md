@@ -1,0 +1,30 @@
+# Concurrent phases and shared caches in CI
+
+## Problem
+
+`.ci/run` took 25 minutes on 32 cores, in three stages. The Python tests took 11 minutes for 18 CPU-minutes on 8 workers, and clang-tidy repeated
+about 100 CPU-minutes in every run ([test runs](test-runs.md#concurrent-steps-in-ci)).
+
+## Scheduling
+
+The phases form a graph, which `make --jobs --keep-going` runs. Bash cannot wait for a sibling's child, so it would have needed marker files.
+
+- Tests start only after both foreground builds. With empty caches, the portable build would otherwise run at normal priority beside the C++ tests.
+- At most two phases compile at once, and `JOBS` allows 2 GiB for each job. Four phases of 32 jobs could need 128 GiB.
+- Below 8 jobs the phases run in sequence, since priorities do not protect two test phases from each other.
+- In a fresh clone, installing the tools, the toolchain and five interpreters from a warm package cache took 65 s on a busy machine. It overlaps the release build.
+  PyTorch's environment is not on that path: the phase that needs it installs it.
+
+## Longest Python tests first
+
+xdist's `load` mode hands each worker a block of consecutive tests, so a sorted list would give the longest ones to one worker. Debian 12 has
+xdist 3.1, which lacks `--maxschedchunk` and `worksteal`. `loadgroup` hands out one group at a time, and a test without a group is its own.
+Tests that share a module fixture form a group. The packaging tests do not, because they are long; their workers share one build of the packages through a file lock.
+
+The durations come from earlier runs and not from a committed list, which would go stale. The controller reads them and passes them to the workers: a
+concurrent run could rewrite the file, and xdist fails if two workers have different orders.
+
+## The key of clang-tidy's cache
+
+Plain `-E` output lacks `NOLINT` comments, macro definitions and repeated includes, on which findings depend. `-frewrite-includes` keeps all text.
+Only passes are cached. For the six files of `src/rpc`, a run took 57 CPU-seconds, and 1.3 from the cache.
