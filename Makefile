@@ -27,7 +27,7 @@ COMMIT_SEED ?= $(shell echo $$((0x$$(git rev-parse HEAD | cut -c1-10))))
 NEW_SIMULATION_COUNT ?= 200
 
 CXX_FILES = $(shell git ls-files '*.h' '*.cc')
-TYPED_PYTHON_FILES = $(shell git ls-files '*.py' '*.pyi' ':!tests') scripts/run-clang-tidy
+TYPED_PYTHON_FILES = $(shell git ls-files '*.py' '*.pyi' ':!tests') bench/run scripts/run-clang-tidy
 
 CMAKE_OPTIONS := -S . -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
 COVERAGE_FILE := $(CURDIR)/$(BUILD_DIRECTORY)/coverage-points.txt
@@ -147,7 +147,7 @@ lint: configure tools
 	@clang-format --dry-run --Werror $(CXX_FILES)
 	"$(TOOLS_DIRECTORY)/bin/ruff" format --check
 	"$(TOOLS_DIRECTORY)/bin/ruff" check
-	"$(TOOLS_DIRECTORY)/bin/mypy" $(TYPED_PYTHON_FILES)
+	"$(TOOLS_DIRECTORY)/bin/mypy" --scripts-are-modules $(TYPED_PYTHON_FILES)
 	scripts/run-clang-tidy --jobs $(JOBS) $(BUILD_DIRECTORY)
 
 format: tools

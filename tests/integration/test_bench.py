@@ -19,7 +19,7 @@ SHORT_RUN = [*SMALL_LOAD, "--warmup=0s", "--duration=2s"]
 
 def run_script(name, *arguments, temporary_directory):
     output = subprocess.check_output(
-        [sys.executable, REPOSITORY_ROOT / "bench" / name, *arguments],
+        [sys.executable, REPOSITORY_ROOT / "bench/run", name, *arguments],
         env={**os.environ, "TMPDIR": str(temporary_directory)},
     )
     assert not list(temporary_directory.glob("storylog-*"))
@@ -158,7 +158,7 @@ def test_rejects_invalid_option(shared_cluster, option):
 
 def test_local_script_kills_a_keeper_and_cleans_up(tmp_path):
     options = ["--duration=4s", "--fault=kill", "--fault-after-seconds=3"]
-    fault, summary = run_script("run_local.py", *SMALL_LOAD, *options, temporary_directory=tmp_path)
+    fault, summary = run_script("local", *SMALL_LOAD, *options, temporary_directory=tmp_path)
     assert fault["fault"] == "kill"
     assert summary["events_checked_by_digest"] > 0
 
@@ -168,5 +168,5 @@ def test_peer_script_verifies_the_same_load(peer, flags, tmp_path):
     if not shutil.which(f"{peer}-server"):
         pytest.skip(f"{peer}-server is not on PATH")
     options = ["--shards=2", "--batch-size=4", "--events-per-message=3", *flags]
-    summary = run_script("run_peer.py", peer, *SHORT_RUN, *options, temporary_directory=tmp_path)[-1]
+    summary = run_script("peer", peer, *SHORT_RUN, *options, temporary_directory=tmp_path)[-1]
     assert summary["events_checked_by_digest"] == 2 * summary["offered_per_second"]
