@@ -40,6 +40,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
 - [expiring-ids](expiring-ids.md): Ids that expire during a call
+- [id-floor](id-floor.md): Servers report which ids may have been reused, so no replay has one twice
 - [leases](leases.md): Leases and conditional claims without server state
 
 ## Speed of appends

@@ -107,6 +107,7 @@
 - [host-name-not-hedged](host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
 - [http-slow-reader](http-slow-reader.md): An HTTP replay is cut off although its client reads (open)
 - [id-read-after-accepted-loss](id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
+- [id-twice-after-slow-now](id-twice-after-slow-now.md): A replay had an operation id twice if a retention was set while it resolved `now`
 - [id-twice-in-one-replay](id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close
 - [id-twice-with-outdated-layout](id-twice-with-outdated-layout.md): A replay with an outdated layout had an operation id twice

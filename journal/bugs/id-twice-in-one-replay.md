@@ -1,5 +1,7 @@
 # One complete replay had an operation id twice
 
+**Replaced.** The [id floor](../id-floor.md) has since taken over from the detector and the lookups below, together with their tests.
+
 **Found by** an independent tester of the core.
 
 **Symptom.** A replay returned an event and then waited for its end. The event expired, its id was used again, and the replay returned

@@ -1,5 +1,7 @@
 # A replay had an operation id twice if its keeper's clock lagged, or its range was about to close
 
+**Replaced.** The [id floor](../id-floor.md) has since taken over from the detector and the lookups below, together with their tests.
+
 **Found by** a developer, from [a lead of the simulation](checker-misses-expiry-on-lagging-keeper.md). It was shown only in the simulator.
 
 **Symptom.** A replay returned 12 events. They expired, their ids were used again, and the replay returned those 12 events too.

@@ -1,5 +1,7 @@
 # A replay with an outdated layout had an operation id twice
 
+**Replaced.** The [id floor](../id-floor.md) has since taken over from the detector and the lookups below, together with their tests.
+
 **Found by** an independent tester of the core.
 
 **Symptom.** A story got a retention after a client had cached its layout, and an expired id was used again. While no coordinator answered,

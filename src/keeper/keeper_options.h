@@ -9,6 +9,7 @@
 #include "keeper/tick_selector.h"
 #include "replication/replication_options.h"
 #include "schema/append_messages.h"
+#include "schema/story.h"
 
 namespace storylog {
 
@@ -28,6 +29,7 @@ struct KeeperOptions {
   Duration max_queue_delay = 400ms;  // Writers slow down by themselves at 100 ms, which is cheaper than shedding.
   uint64_t dictionary_bytes = 16 * kKiB;
   Duration dictionary_lifetime = kDictionaryLifetime;
+  Duration max_timestamp_lead = kMaxTimestampLead;
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
   Duration tombstone_retention = 1h;  // For this long, an ended and published shard names its successors.

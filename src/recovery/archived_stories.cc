@@ -44,9 +44,10 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   std::vector<Extent> published_losses;
   std::ranges::copy_if(catalog.extents, std::back_inserter(published_losses),
                        [](const Extent& extent) { return extent.is_lost && !extent.file; });
-  return {std::move(record),
-          rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, collectable_through),
-          archived_through, std::move(published_losses), collectable_through};
+  catalog = rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, collectable_through);
+  // The segments may be newer than the story's record, and reuse the ids of the events below their id floor.
+  record.expired_through = std::max(record.expired_through, catalog.ids_expired_through);
+  return {std::move(record), std::move(catalog), archived_through, std::move(published_losses), collectable_through};
 }
 
 }  // namespace

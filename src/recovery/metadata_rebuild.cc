@@ -76,6 +76,7 @@ class MetadataRebuild {
     }
     if (!lost_partitions_.empty()) advance_saved_time();
     adopt_reported_time();
+    if (may_be_outdated) pass_future_timestamps();
     // Mirrors lack the copy, and no coordinator has applied a value that they lack.
     if (const auto running_time = image_.find_record<RunningTime>(kRunningTimeKey))
       image_.put_record(kAppliedRunningTimeKey, *running_time);
@@ -293,6 +294,14 @@ class MetadataRebuild {
     image_.advance_saved_time(time);
   }
 
+  // The unknown range ends at the restart, which must be later than the supplied timestamps of every lost story. The
+  // cluster resumes at the saved time or at the wall clock's, so both must advance.
+  void pass_future_timestamps() {
+    start_delay_ += kMaxTimestampLead;
+    if (const auto saved = image_.find_record<SavedTimeRecord>(kSavedTimeKey))
+      image_.advance_saved_time(saved->time + kMaxTimestampLead);
+  }
+
   // Otherwise a cluster whose wall clocks are behind would restart in ranges that it closed while etcd was lost.
   void adopt_reported_time() {
     Timestamp reported_time;
@@ -367,8 +376,9 @@ class MetadataRebuild {
       if (needs_confirmation(extent, *previous.record, logs)) unconfirmed_files_.insert(extent.file);
     }
     // Readers start where the story's record says that it has expired.
-    if (!record.is_deleted() && record.expired_through > std::max(story.expired_through, story.story.created_at)) {
-      story.expired_through = record.expired_through;
+    const Timestamp expired_through = std::max(record.expired_through, record.ids_expired_through);
+    if (!record.is_deleted() && expired_through > std::max(story.expired_through, story.story.created_at)) {
+      story.expired_through = expired_through;
       image_.put_record(make_story_key(story.story.path), story);
     }
     if (record.extents != previous.record->extents || record.merged_through != previous.record->merged_through) {

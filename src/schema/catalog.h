@@ -41,7 +41,8 @@ struct Extent {
   // Of its events. Both are 0 if an earlier version wrote it.
   uint64_t event_count = 0;
   uint64_t record_bytes = 0;
-  Timestamp last_loss_at;  // With `is_lost`, the highest ReadShardReply::last_loss_at of the read that built it.
+  Timestamp last_loss_at;         // With `is_lost`, the highest ReadShardReply::last_loss_at of the read that built it.
+  Timestamp ids_expired_through;  // The id floor: its events may reuse the ids of events below it. Unset in a manifest.
 
   bool is_archived() const { return holders.empty(); }
   // Equality decides whether a file is deleted, so it ignores the totals, which one copy of an extent may lack.
@@ -55,7 +56,7 @@ struct Extent {
 
   STORYLOG_FIELDS((1, start), (2, end), (3, empty_through), (4, file), (5, bytes), (6, index_size_bytes), (7, level),
                   (8, holders), (10, is_lost), (11, excludes_loss), (12, last_loss_at), (20, event_count),
-                  (21, record_bytes))
+                  (21, record_bytes), (22, ids_expired_through))
 };
 
 // Returns the extent of a range of which no event survived.
@@ -87,9 +88,10 @@ struct CatalogRecord {
   uint8_t id_slice_bits = 0;       // IdSlice::bit_count of the slices that are kept current. Never decreases.
   Timestamp last_loss_at;          // Over all extents that were ever published.
   uint64_t abandonment_count = 0;  // Of the edits that have given up published extents.
+  Timestamp ids_expired_through;   // The id floor, over all extents that were ever published.
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits),
-                  (12, last_loss_at), (13, abandonment_count))
+                  (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through))
 };
 
 struct CatalogChunkReference {
@@ -112,9 +114,11 @@ struct CatalogHead {
   EventTotals totals;  // Of [expired_through, merged_through).
   Timestamp last_loss_at;
   uint64_t abandonment_count = 0;
+  Timestamp ids_expired_through;
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
-                  (11, id_slice_bits), (12, last_loss_at), (13, abandonment_count), (20, totals))
+                  (11, id_slice_bits), (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through),
+                  (20, totals))
 };
 
 // Decodes one field of a CatalogHead.

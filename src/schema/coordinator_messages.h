@@ -95,9 +95,8 @@ struct ListStoryRecordsRequest {
 struct GetStoryStatusesReply {
   std::vector<StoryStatus> statuses;  // In any order. Omits stories whose status could not be determined.
   bool is_confirmed = false;          // Otherwise each `retention` may have changed long ago.
-  Timestamp confirmed_time;           // The coordinator's ClusterClock::get_confirmed_time.
 
-  STORYLOG_FIELDS((1, statuses), (2, is_confirmed), (3, confirmed_time))
+  STORYLOG_FIELDS((1, statuses), (2, is_confirmed))
 };
 
 struct GetStoryStatusesRequest {

@@ -61,8 +61,10 @@ struct FeedPage {
   uint32_t size_bytes = 0;       // Of its part of the reply's attachment. The parts are in the order of the pages.
   std::string record_locations;  // As in ReadShardReply.
   std::vector<std::string> dictionaries;
+  Timestamp ids_expired_through;  // As in ReadShardReply.
 
-  STORYLOG_FIELDS((1, subscription), (2, next_position), (3, size_bytes), (4, record_locations), (5, dictionaries))
+  STORYLOG_FIELDS((1, subscription), (2, next_position), (3, size_bytes), (4, record_locations), (5, dictionaries),
+                  (6, ids_expired_through))
 };
 
 struct ClosedTime {

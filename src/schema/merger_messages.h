@@ -33,9 +33,10 @@ struct ReadTierReply {
   std::vector<SegmentBlock> blocks;
   std::vector<TierSlice> slices;       // Some of what follows. If there are any, the merger does not read ahead.
   std::vector<TimeRange> lost_ranges;  // Those that overlap the page, if the request includes them.
+  Timestamp ids_expired_through;       // Of the catalog record that has `merged_through`.
 
   STORYLOG_FIELDS((1, next_position), (2, merged_through), (3, archived_through), (4, blocks), (5, slices),
-                  (6, lost_ranges))
+                  (6, lost_ranges), (7, ids_expired_through))
 };
 
 // Reads one page of a whole story (all shards) from the merged or archive tier. The merger reads ahead for a

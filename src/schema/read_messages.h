@@ -54,13 +54,14 @@ struct ReadShardReply {
   Duration open_duration{};  // StoryDescriptor::get_open_duration at `applied_index`. It can increase later.
   std::vector<std::string> dictionaries;  // Those of the page's frames that the request does not list.
   Timestamp last_loss_at;                 // With `lost_range`, when the last loss that the shard knows was recorded.
-  Timestamp ids_expired_through;          // The shard may have stored the ids of the expired events below it again.
+  Timestamp ids_expired_through;  // The id floor. The shard may have stored the ids of the events below it again.
+  Timestamp lost_through;         // The end of the last lost range of the shard and its ancestors.
 
   // Fields 12 and 15 are reserved.
   STORYLOG_FIELDS((1, rejection), (2, trimmed_through), (3, next_position), (4, closed_through), (5, predecessors),
                   (6, shard_end), (7, close_delay), (8, epoch), (9, cluster_time), (10, applied_index),
                   (11, highest_timestamp), (13, record_locations), (14, open_duration), (20, lost_range),
-                  (21, last_loss_at), (22, ids_expired_through), (30, dictionaries))
+                  (21, last_loss_at), (22, ids_expired_through), (30, dictionaries), (75, lost_through))
 };
 
 // Reads one page of committed events from any caught-up replica. The keeper keeps no state between pages.

@@ -32,10 +32,9 @@ struct RegisterIdsReply {
   Timestamp unaccepted_lost_through;  // `lost_through`, or the epoch if that loss is accepted.
   Timestamp lost_through;             // The end of the story's last lost range.
   Timestamp claims_lost_through;      // Of the owner's ShardRecord.
-  Timestamp expiry_time;              // The owner's StoryIds::get_expiry_time.
 
   STORYLOG_FIELDS((1, rejection), (2, append_rejection), (3, originals), (4, deferred_appends), (5, expired_through),
-                  (6, unaccepted_lost_through), (7, lost_through), (8, claims_lost_through), (9, expiry_time))
+                  (6, unaccepted_lost_through), (7, lost_through), (8, claims_lost_through))
 };
 
 // Asks the id owner for the original of each id. For an id without one, the owner logs that only `shard` may store it,
@@ -55,10 +54,9 @@ struct RegisterIdsRequest {
   std::vector<uint32_t> id_counts;
   bool waits_for_tick = false;     // The owner logs the registration at its next slot.
   bool allows_forwarding = false;  // Set by Session::call_leader.
-  Timestamp expiry_time;           // The StoryIds::get_expiry_time of `shard`.
 
   STORYLOG_FIELDS((1, story), (2, owner), (3, shard), (4, range), (5, trim_point), (6, expired_through),
-                  (7, fingerprints), (8, id_counts), (9, waits_for_tick), (10, allows_forwarding), (11, expiry_time))
+                  (7, fingerprints), (8, id_counts), (9, waits_for_tick), (10, allows_forwarding))
 };
 
 struct ResolveIdsReply {

@@ -14,6 +14,9 @@
 namespace storylog {
 
 constexpr Duration kMinRetention = std::chrono::seconds(1);
+// Of a supplied timestamp over the keeper's clock, whatever the acceptance window is. A recovery waits this long, so
+// that its unknown range also covers the events of the stories that it does not know.
+constexpr Duration kMaxTimestampLead = std::chrono::seconds(10);
 // A lost range that extends further into the future stays open, and takes new events.
 constexpr Duration kMaxClosedLossLead = std::chrono::seconds(1);
 
@@ -106,11 +109,9 @@ struct StoryLayout {
   std::vector<TimeRange> cluster_unknown_ranges;
   std::optional<Duration> retention;  // Absent if events never expire.
   uint64_t change_count = 0;          // Of the StoryRecord.
-  // `retention` and `expired_through` come from a cache that could not be confirmed, and may be of any age.
-  bool may_be_outdated = false;
 
   STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers), (20, unknown_ranges),
-                  (21, cluster_unknown_ranges), (30, retention), (31, change_count), (35, may_be_outdated))
+                  (21, cluster_unknown_ranges), (30, retention), (31, change_count))
 };
 
 // A story passes through these states in order.

@@ -236,17 +236,7 @@ def test_verification_names_a_truncated_rewritten_object(start_cluster, tmp_path
     assert named_paths <= successors
 
 
-LOST_WINDOW_MARK = pytest.mark.xfail(reason="the lost story's window is lost with it", raises=AssertionError)
-
-
-@pytest.mark.parametrize(
-    ("new_window", "is_loss_accepted"),
-    [
-        ("1h", False),
-        pytest.param(None, False, marks=LOST_WINDOW_MARK),
-        pytest.param("1h", True, marks=LOST_WINDOW_MARK),
-    ],
-)
+@pytest.mark.parametrize(("new_window", "is_loss_accepted"), [("1h", False), (None, False), ("1h", True)])
 def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(
     start_cluster, tmp_path, new_window, is_loss_accepted
 ):
@@ -255,7 +245,9 @@ def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(
         wait_until_chronicle_archived(cluster, "c", append_events(client, "c/old")[-1][0] + 1)
         backup = copy_archive(cluster, tmp_path / "backup")
         client.admin().create_story("c/new", acceptance_window="1h")
-        timestamp = client.story("c/new").append("payload", timestamp=time.time_ns() + 1800 * 10**9).timestamp
+        with pytest.raises(storylog.OutsideAcceptanceWindowError):
+            client.story("c/new").append("payload", timestamp=time.time_ns() + 1800 * 10**9)
+        timestamp = client.story("c/new").append("payload", timestamp=time.time_ns() + 9_900 * 10**6).timestamp
     restore_archive(cluster, backup)
 
     with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -266,7 +258,7 @@ def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(
             bounds = [f"--start={timestamp}", f"--end={timestamp + 1}"]
             answer = cluster.run_client_command("replay", source, *bounds, expected_status=None)
             assert answer.records[-1].get("error") == "DATA_LOSS"
-        later_start = timestamp + 3600 * 10**9
+        later_start = timestamp + 7200 * 10**9
         assert client.story("c/new").replay(start=later_start, end=later_start + 1, wait=0).events == []
     archive = cluster.directory / "archive"
     for source in ("c/new", "c"):

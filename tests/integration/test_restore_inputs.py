@@ -37,14 +37,14 @@ def test_segments_that_are_newer_than_the_metadata_repeat_no_operation_id(start_
         cluster.run_client_command("story", "set-retention", "c/extended", "1h")
         expected_times = {"c/extended": [append_events(client, "c/extended", 1)[0][0]]}
 
-        def append_reused_id():
-            return client.story("c/reused").append("payload", operation_id="id", timeout=60).timestamp
+        def append_reused_id(payload):
+            return client.story("c/reused").append(payload, operation_id="id", timeout=60).timestamp
 
-        first_time = append_reused_id()
+        first_time = append_reused_id("first")
         wait_until_chronicle_archived(cluster, "c", first_time + 1)
         copy_objects(archive / "segments", backup / "segments")
-        wait_until(lambda: append_reused_id() != first_time)
-        expected_times["c/reused"] = [append_reused_id()]
+        wait_until(lambda: client.admin().describe_story("c/reused").retained_from > first_time)
+        expected_times["c/reused"] = [append_reused_id("second")]
         expected_times["c/extended"].append(append_events(client, "c/extended", 1)[0][0])
         end = expected_times["c/extended"][-1] + 1
         wait_until_chronicle_archived(cluster, "c", end)
@@ -81,14 +81,14 @@ def test_restore_with_outdated_metadata_repeats_no_operation_id(
         copy_objects(archive / "metadata", backup / "metadata")
         cluster.run_client_command("story", "set-retention", "c/s", "15s")
 
-        def append_reused_id():
-            return client.story("c/s").append("payload", operation_id="id", timeout=60).timestamp
+        def append_reused_id(payload):
+            return client.story("c/s").append(payload, operation_id="id", timeout=60).timestamp
 
-        first_time = append_reused_id()
+        first_time = append_reused_id("first")
         wait_until_chronicle_archived(cluster, "c", first_time + 1)
         copy_objects(archive / "segments", backup / "segments")
-        wait_until(lambda: append_reused_id() != first_time)
-        second_time = append_reused_id()
+        wait_until(lambda: client.admin().describe_story("c/s").retained_from > first_time)
+        second_time = append_reused_id("second")
         wait_until_chronicle_archived(cluster, "c", second_time + 1)
     kill_all_nodes(cluster)
     shutil.copytree(archive, backup, ignore=shutil.ignore_patterns("metadata"), dirs_exist_ok=True)

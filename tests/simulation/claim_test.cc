@@ -360,11 +360,12 @@ TEST_F(ClaimTest, RefusesAFutureConditionOnANewStory) {
 
 TEST_F(ClaimTest, ConflictWithAFutureEventDoesNotDelayLaterStamps) {
   call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1h}});
-  const Timestamp timestamp = append_event({.operation_id = claim_id, .timestamp = append_event({}) + 50min});
+  const Timestamp timestamp = append_event({.operation_id = claim_id, .timestamp = append_event({}) + 9s});
   const AppendError error = take_claim(second, "second").error();
   EXPECT_EQ(error.code, ErrorCode::kOperationIdConflict);
   EXPECT_EQ(error.timestamp, timestamp);
   EXPECT_TRUE(run_operation(second, {kStory, {"other", "second"}}));
+  EXPECT_LT(simulator.get_time(), timestamp - 7s);
 }
 
 TEST_F(ClaimTest, ReportsADeletedStoryAtOnce) {

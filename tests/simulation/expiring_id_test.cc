@@ -206,9 +206,9 @@ struct UnexpiredIdTest : ExpiringIdTest, testing::WithParamInterface<Duration> {
     simulator.run_for(5s);
   }
 
-  Acknowledgement append_id(std::string_view operation_id) {
+  Acknowledgement append_id(std::string_view operation_id, std::string_view payload = {}) {
     std::optional<AppendResult> result;
-    retained_writer.append_event({.operation_id = operation_id},
+    retained_writer.append_event({.payload = payload, .operation_id = operation_id},
                                  [&](AppendResult appended) { result = std::move(appended); });
     simulator.run_until([&] { return result.has_value(); });
     EXPECT_TRUE(result.value()) << result->error().message;
@@ -229,7 +229,7 @@ TEST_P(UnexpiredIdTest, RetryDoesNotWaitForACoordinator) {
 TEST_P(UnexpiredIdTest, ShorterRetentionFreesTheIdAtOnce) {
   call_coordinator(SetRetentionRequest{kPath, 2s});
   call_coordinator(ReshardStoryRequest{kPath, 1});
-  EXPECT_FALSE(append_id("old").duplicate);
+  EXPECT_FALSE(append_id("old", "other content").duplicate);
 }
 
 INSTANTIATE_TEST_SUITE_P(Retentions, UnexpiredIdTest, testing::Values(0s, 1h));

@@ -104,8 +104,11 @@ class LongWindowTest : public testing::Test {
   }
 
   Simulator simulator_;
-  const Scenario scenario_{
-      .keeper_count = 3, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  // A shard may hold the events that a version before 0.5.0 accepted an hour ahead.
+  const Scenario scenario_{.keeper_count = 3,
+                           .coordinator_count = 1,
+                           .merger_count = 2,
+                           .node_options = {.data_directory = "/data", .keeper = {.max_timestamp_lead = 1h}}};
   WorkloadState workload_;
   SimulatedCluster cluster_{simulator_, scenario_, workload_};
   ClusterOperator operator_{simulator_, cluster_};

@@ -32,7 +32,7 @@ class RangeReader {
   void set_unreadable_range_observer(Task observer);
   // With `skip_lost`, passes each ReadShardReply::last_loss_at to `observer`. Must precede read_batch.
   void set_loss_time_observer(std::function<void(Timestamp)> observer);
-  // Passes each ReadShardReply::ids_expired_through to `observer`. Must precede read_batch.
+  // Passes the id floor of each page from a keeper to `observer`. Must precede read_batch.
   void set_id_expiry_observer(std::function<void(Timestamp)> observer);
   // Runs `observer` if a follow has resolved a start that is not final yet, and has no batch shortly afterwards. Must
   // precede read_batch.

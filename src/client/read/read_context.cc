@@ -105,6 +105,11 @@ void ReadContext::discard_story(StoryIndex story) {
   schedule_update();
 }
 
+void ReadContext::report_id_floor_conflict(StoryIndex story) {
+  id_floor_conflicts_.push_back(story);
+  schedule_update();
+}
+
 void ReadContext::report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause) {
   tracker_.add_skipped_story(story_path);
   // The default start omits only the oldest events of a path.

@@ -131,6 +131,9 @@ class ReadContext {
   // The next update removes `story` before it consumes any event.
   void discard_story(StoryIndex story);
   std::vector<StoryIndex> take_discarded_stories() { return std::exchange(discarded_stories_, {}); }
+  // See IdFloorCheck::find_conflict. The next update must resolve the conflict before it consumes any event.
+  void report_id_floor_conflict(StoryIndex story);
+  std::vector<StoryIndex> take_id_floor_conflicts() { return std::exchange(id_floor_conflicts_, {}); }
   // Only a story's first tombstone counts. The next update must apply it before it consumes any event.
   void record_tombstone(StoryId story, Tombstone tombstone);
   const Tombstone* find_tombstone(StoryId story) const;
@@ -187,6 +190,7 @@ class ReadContext {
   boost::intrusive::list<DemandListener, boost::intrusive::constant_time_size<false>> demand_listeners_;
   std::vector<StoryIndex> due_stories_;
   std::vector<StoryIndex> discarded_stories_;
+  std::vector<StoryIndex> id_floor_conflicts_;
   std::vector<StoryDescriptor> deleted_sources_;
   std::set<StoryId> unconfirmed_stories_;
   std::shared_ptr<DefaultStart> default_start_;

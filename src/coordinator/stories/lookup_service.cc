@@ -209,10 +209,7 @@ void LookupService::get_story(const GetStoryRequest& request, const Responder<Ge
   find_story(request.story, false, [=, this](const Result<std::optional<StoryRecord>>& record) {
     if (!record) return responder.send_error(record.error());
     GetStoryReply reply{.status = make_story_status(request.story, *record)};
-    if (*record && (*record)->state < StoryState::kDeleting) {
-      reply.layout = make_story_layout(context_, **record);
-      reply.layout->may_be_outdated = !context_.confirmer.is_confirmed();
-    }
+    if (*record && (*record)->state < StoryState::kDeleting) reply.layout = make_story_layout(context_, **record);
     responder.send_reply(reply);
   });
 }
@@ -231,7 +228,6 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
     find_story(story, request.bypasses_cache, [=, this](const Result<std::optional<StoryRecord>>& record) {
       if (record) reply->statuses.push_back(make_story_status(story, *record));
       if (--*pending_count > 0) return;
-      reply->confirmed_time = context_.node.clock.get_confirmed_time();
       responder.send_reply(*reply);
     });
   }

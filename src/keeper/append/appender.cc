@@ -151,7 +151,8 @@ void Appender::separate_late_events(const AppendCall& call, const ShardRecord& s
   Timestamp highest_timestamp;
   for (const EventView event : EventRecords(call.records.view())) {
     const Timestamp timestamp = event.timestamp == kUnstamped ? partition_clock : event.timestamp;
-    if (timestamp <= shard.get_window_end(partition_clock)) highest_timestamp = std::max(highest_timestamp, timestamp);
+    if (timestamp <= proposer_.get_max_supplied_timestamp(shard, partition_clock))
+      highest_timestamp = std::max(highest_timestamp, timestamp);
   }
   proposer_.separate_late_event(shard, highest_timestamp);
 }
@@ -250,10 +251,8 @@ void Appender::finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>&
   const StreamKey key = held.get_stream_key();
   if (const StoredShard* shard = partition_.state.find_open_shard(key.first)) {
     if (status->min_retention) proposer_.initialize_min_retention(key.first, *status->min_retention);
-    shard->ids->raise_expiry_time(status->expiry_time);
-    held.append.set_expired_through(status->expired_through);
-    start_step(held, *shard,
-               status->expired_through == Timestamp() ? IdStep::kDone : held.append.start_id_check(*shard));
+    const bool frees_id = held.append.free_expired_ids(status->expired_through);
+    start_step(held, *shard, frees_id ? held.append.start_id_check(*shard) : IdStep::kDone);
   }
   resume_stream(key);
 }
@@ -322,15 +321,6 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   const bool may_store = partition_clock <= call.request.deadline;
 
   EventRefusals refusals = append.list_initial_refusals(shard);
-  // ReusedIdDetector requires that the timestamp of a reused id is not far below the time at which that id expired.
-  if (const Timestamp expiry_time = shard.ids->get_expiry_time();
-      may_store && partition_clock + cluster_clock.get_max_offset() < expiry_time) {
-    refusals.defer_events(
-        make_unavailable_rejection(
-            fmt::format("operation ids expired at {}, which is more than max_clock_offset={} ahead of the keeper's {}",
-                        expiry_time, cluster_clock.get_max_offset(), partition_clock)),
-        [&](size_t index) { return append.is_new_event(shard, index); });
-  }
   if (may_store && !refusals.interrupts_sequence()) {
     if (append.check_lost_ids(shard, partition_clock, refusals))
       shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);

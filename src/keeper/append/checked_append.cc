@@ -84,13 +84,31 @@ bool CheckedAppend::has_supplied_timestamp() const {
   return std::ranges::any_of(events_, [](const EventView& event) { return event.timestamp != kUnstamped; });
 }
 
+// An append with the original's content is a retry, which frees no id.
+std::optional<Timestamp> CheckedAppend::find_conflict_time(size_t index) const {
+  const std::optional<IdRecord>& original = id_check_.get_ids()[index].original;
+  if (!original || original->content_checksum == compute_content_checksum(events_[index])) return std::nullopt;
+  return original->timestamp;
+}
+
 std::optional<Timestamp> CheckedAppend::find_unchecked_original() const {
   if (expired_through_) return std::nullopt;
   std::optional<Timestamp> oldest;
-  for (const CheckedId& id : id_check_.get_ids()) {
-    if (id.original) oldest = std::min(oldest.value_or(Timestamp::max()), id.original->timestamp);
+  for (size_t index = 0; index < events_.size(); ++index) {
+    if (const auto timestamp = find_conflict_time(index)) oldest = std::min(oldest.value_or(*timestamp), *timestamp);
   }
   return oldest;
+}
+
+// The id floor rises no further than this append needs, so that the fewest replays and retries fail.
+bool CheckedAppend::free_expired_ids(Timestamp cutoff) {
+  Timestamp id_floor;
+  for (size_t index = 0; index < events_.size(); ++index) {
+    if (const auto timestamp = find_conflict_time(index); timestamp && *timestamp < cutoff)
+      id_floor = std::max(id_floor, *timestamp + 1ns);
+  }
+  expired_through_ = id_floor;
+  return id_floor != Timestamp();
 }
 
 Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const {
@@ -231,7 +249,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   Decision decision;
   refusals.copy_causes(decision.reply);
   decision.reply.window_start = proposer.find_shard(call_.request.shard)->get_window_start(partition_clock);
-  decision.reply.window_end = shard.record.get_window_end(partition_clock);
+  decision.reply.window_end = proposer.get_max_supplied_timestamp(shard.record, partition_clock);
   decision.reply.cluster_time = partition_clock;
   decision.reply.lost_through = id_check_.get_lost_through(shard);
 

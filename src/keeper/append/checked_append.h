@@ -47,10 +47,11 @@ class CheckedAppend {
   Duration get_registration_latency() const { return registration_latency_; }
   void set_registration_latency(Duration latency) { registration_latency_ = latency; }
 
-  // Returns the timestamp of the oldest original, unless the expiry was checked already.
+  // Returns the timestamp of the oldest original that has other content, unless the expiry was checked already.
   std::optional<Timestamp> find_unchecked_original() const;
-  // Takes the result of PublishedIds::check_expiry. Unless it is the epoch, the duplicate check must start again.
-  void set_expired_through(Timestamp expired_through) { expired_through_ = expired_through; }
+  // Takes the result of PublishedIds::check_expiry, and ignores those originals below `cutoff`. Returns whether there
+  // is one, in which case the duplicate check must start again.
+  bool free_expired_ids(Timestamp cutoff);
 
   // Checks AppendRequest::id_horizon. `closed_through` is the shard's.
   Result<void> validate_id_horizon(const StoredShard& shard, Timestamp closed_through) const;
@@ -70,6 +71,7 @@ class CheckedAppend {
                         Proposer& proposer) const;
 
  private:
+  std::optional<Timestamp> find_conflict_time(size_t index) const;
   // Checks AppendRequest::required_ids_from and, with it, `required_retention`.
   Result<void> check_required_ids(const StoredShard& shard) const;
   // Checks AppendRequest::required_intact_from.

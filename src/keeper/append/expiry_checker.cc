@@ -10,41 +10,29 @@ constexpr Duration kStatusTimeout = 500ms;
 }  // namespace
 
 void ExpiryChecker::check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback) {
-  fetch_status(
-      cached_queue_, story,
-      [=, this, callback = std::move(callback)](const std::optional<StoryStatus>& cached,
-                                                Timestamp /*confirmed_time*/) {
-        if (cached && cached->expired_through == Timestamp())
-          return callback(ExpiryStatus{.min_retention = cached->retention.value_or(Duration::max())});
-        if (!cached || cached->expired_through <= timestamp) return callback(ExpiryStatus());
-        fetch_status(current_queue_, story, [=](const std::optional<StoryStatus>& current, Timestamp confirmed_time) {
-          if (!current)
-            return callback(Error{ErrorCode::kUnavailable, "no coordinator confirms that its event has expired"});
-          if (current->expired_through <= timestamp) return callback(ExpiryStatus());
-          STORYLOG_COVER("ids.original_expired");
-          // The retention bounds the result if the coordinator's clock has jumped ahead.
-          const Duration age =
-              std::min(confirmed_time - current->expired_through, current->retention.value_or(Duration::max()));
-          callback(
-              ExpiryStatus{.expired_through = current->expired_through, .expiry_time = current->expired_through + age});
-        });
-      });
+  fetch_status(story, [timestamp, callback = std::move(callback)](const std::optional<StoryStatus>& status) {
+    if (status && status->expired_through == Timestamp())
+      return callback(ExpiryStatus{.min_retention = status->retention.value_or(Duration::max())});
+    if (!status || status->expired_through <= timestamp) return callback(ExpiryStatus());
+    STORYLOG_COVER("ids.original_expired");
+    callback(ExpiryStatus{.expired_through = status->expired_through});
+  });
 }
 
-void ExpiryChecker::fetch_status(Queue& queue, StoryId story, StatusCallback callback) {
-  queue.waiters[story].push_back(std::move(callback));
-  send_request(queue);
+void ExpiryChecker::fetch_status(StoryId story, StatusCallback callback) {
+  waiters_[story].push_back(std::move(callback));
+  send_request();
 }
 
-void ExpiryChecker::send_request(Queue& queue) {
-  if (queue.waiters.empty() || std::exchange(queue.has_request, true)) return;
-  GetStoryStatusesRequest request{.bypasses_cache = queue.bypasses_cache};
+void ExpiryChecker::send_request() {
+  if (waiters_.empty() || std::exchange(has_request_, true)) return;
+  GetStoryStatusesRequest request;
   Waiters waiters;
-  while (!queue.waiters.empty() && waiters.size() < request.get_max_story_count()) {
-    request.stories.push_back(queue.waiters.begin()->first);
-    waiters.insert(queue.waiters.extract(queue.waiters.begin()));
+  while (!waiters_.empty() && waiters.size() < request.get_max_story_count()) {
+    request.stories.push_back(waiters_.begin()->first);
+    waiters.insert(waiters_.extract(waiters_.begin()));
   }
-  const auto on_reply = [this, &queue, waiters = std::move(waiters)](const Result<GetStoryStatusesReply>& reply) {
+  const auto on_reply = [this, waiters = std::move(waiters)](const Result<GetStoryStatusesReply>& reply) {
     std::map<StoryId, std::optional<StoryStatus>> statuses;
     if (reply) {
       for (const StoryStatus& status : reply->statuses) {
@@ -53,11 +41,10 @@ void ExpiryChecker::send_request(Queue& queue) {
       }
     }
     for (const auto& [story, callbacks] : waiters) {
-      for (const StatusCallback& callback : callbacks)
-        callback(statuses[story], reply ? reply->confirmed_time : Timestamp());
+      for (const StatusCallback& callback : callbacks) callback(statuses[story]);
     }
-    queue.has_request = false;
-    send_request(queue);
+    has_request_ = false;
+    send_request();
   };
   session_.call_coordinator(std::move(request), kStatusTimeout, scope_.bind(on_reply));
 }

@@ -13,32 +13,24 @@ namespace storylog::keeper {
 // Asks the coordinators whether events have expired, for all of a keeper's stories in one request at a time.
 class ExpiryChecker {
  public:
+  using StatusCallback = std::function<void(const std::optional<StoryStatus>&)>;
+
   explicit ExpiryChecker(Session& session) : session_(session) {}
 
-  // If the event at `timestamp` has expired, yields a later time below which the story's events are expired for good,
-  // or an error if the metadata store cannot record that. Otherwise, and if no coordinator answers, yields the epoch.
+  // If the event at `timestamp` has expired, yields the story's cutoff. Every cutoff that a coordinator reports is
+  // committed, even from its cache. Otherwise, and if no coordinator answers, yields the epoch. Never fails.
   void check_expiry(StoryId story, Timestamp timestamp, Callback<ExpiryStatus> callback);
-  // Yields nothing if no coordinator answers.
-  void fetch_status(StoryId story, const std::function<void(const std::optional<StoryStatus>&)>& callback) {
-    fetch_status(cached_queue_, story, [callback](const auto& status, auto... /*time*/) { callback(status); });
-  }
+  // Yields nothing if no coordinator answers, or if the status has no expiry and may be outdated.
+  void fetch_status(StoryId story, StatusCallback callback);
 
  private:
-  using StatusCallback = std::function<void(const std::optional<StoryStatus>&, Timestamp confirmed_time)>;
   using Waiters = std::map<StoryId, std::vector<StatusCallback>>;
 
-  struct Queue {
-    bool bypasses_cache = false;
-    bool has_request = false;
-    Waiters waiters;  // For the next request, since the pending one may be older than their appends.
-  };
-
-  void fetch_status(Queue& queue, StoryId story, StatusCallback callback);
-  void send_request(Queue& queue);
+  void send_request();
 
   Session& session_;
-  Queue cached_queue_;
-  Queue current_queue_{.bypasses_cache = true};
+  bool has_request_ = false;
+  Waiters waiters_;  // For the next request, since the pending one may be older than their appends.
   CallbackScope scope_;
 };
 

@@ -62,7 +62,6 @@ void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsRepl
   Call call{std::move(request), std::move(responder)};
   const StoredShard* owner = require_open_owner(call);
   if (owner == nullptr) return;
-  owner->ids->raise_expiry_time(call.request.expiry_time);
   proposer_.separate_late_event(owner->record, call.request.range.end);
   const auto fingerprints = load_array<IdFingerprint>(call.request.fingerprints);
   partition_.keeper.tick_selector.count_request(fingerprints.size());
@@ -136,8 +135,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optio
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
                          .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner),
                          .lost_through = call.check.get_lost_through(owner),
-                         .claims_lost_through = owner.record.claims_lost_through,
-                         .expiry_time = owner.ids->get_expiry_time()};
+                         .claims_lost_through = owner.record.claims_lost_through};
   RegisteredIds new_ids{{call.request.shard, call.request.range}};
   new_ids.fingerprints.reserve(ids.size());
   for (uint32_t append_index = 0, end_index = 0; end_index < ids.size(); ++append_index) {

@@ -122,8 +122,7 @@ void IdRegistrar::send_request(const QueueKey& key, std::vector<Waiter> waiters,
                              .shard = record.shard.get_reference(),
                              .trim_point = shard->ids->get_trim_point(),
                              .expired_through = std::max(key.expired_through, shard->ids->get_expired_through()),
-                             .waits_for_tick = true,
-                             .expiry_time = shard->ids->get_expiry_time()};
+                             .waits_for_tick = true};
   Duration bound_lead{};
   for (Waiter& waiter : waiters) {
     waiter.id_count = waiter.append->get_id_check().append_unregistered_ids(request.fingerprints);
@@ -159,8 +158,6 @@ void IdRegistrar::handle_reply(PendingRequest& request, const Result<RegisterIds
     queue.latency = latency;
   }
   if (!reply) refresh_owner_route(request.key.owner.partition);
-  if (const StoredShard* shard = partition_.state.find_open_shard(request.key.shard); reply && shard != nullptr)
-    shard->ids->raise_expiry_time(reply->expiry_time);
   finish_appends(request, reply, latency);
   if (queue.next_send_time <= now) flush_queue(request.key);
 }

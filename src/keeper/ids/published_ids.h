@@ -16,7 +16,6 @@ class Session;
 struct ExpiryStatus {
   Timestamp expired_through;              // The epoch unless the event in question has expired.
   std::optional<Duration> min_retention;  // As in ShardRecord, if the coordinator's reply proves one.
-  Timestamp expiry_time;                  // The cluster time at which `expired_through` was reached.
 };
 
 struct QueriedId {

@@ -45,9 +45,6 @@ class StoryIds {
   // The highest ShardRecord::ids_expired_through. The leader raises it with its reservations, before they commit.
   Timestamp get_expired_through() const { return expired_through_; }
   void raise_expired_through(Timestamp time) { expired_through_ = std::max(expired_through_, time); }
-  // The highest ExpiryStatus::expiry_time that this replica has received as the leader. It is not logged.
-  Timestamp get_expiry_time() const { return expiry_time_; }
-  void raise_expiry_time(Timestamp time) { expiry_time_ = std::max(expiry_time_, time); }
 
   // Starts to read them if `record` is an id owner that has waited in vain for the publication of its lost range.
   void load_surviving_ids(Session& session, const ShardRecord& record, Timestamp partition_clock);
@@ -112,7 +109,6 @@ class StoryIds {
   TrimPin pin_;                        // Of `trim_point_`, or null.
   std::vector<TrimPin> earlier_pins_;  // Ascending.
   Timestamp expired_through_;
-  Timestamp expiry_time_;
   std::shared_ptr<const SurvivingIds> surviving_ids_;
   std::map<ShardId, Range> ranges_;  // Of the importing and open shards.
 };

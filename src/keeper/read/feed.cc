@@ -204,6 +204,7 @@ bool Feed::add_page(Subscription& subscription, FeedUpdate& update, std::vector<
   }
   keep_newest_hashes(reader.dictionary_hashes);
   feed_page.subscription = reader.id;
+  feed_page.ids_expired_through = shard->record.ids_expired_through;
   feed_page.next_position = reader.position = page->next_position;
   feed_page.size_bytes = page->attachment.size();
   feed_page.record_locations = view_array<RecordLocation>(page->locations);

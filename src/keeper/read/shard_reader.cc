@@ -60,6 +60,7 @@ ReadShardReply ShardReader::make_reply(const ShardRecord& record, const StoryPos
     reply.last_loss_at = record.last_loss_at;
   }
   reply.ids_expired_through = record.ids_expired_through;
+  reply.lost_through = record.lost_through;
   reply.close_delay = close_delay_;
   reply.open_duration = record.story.get_open_duration();
   reply.epoch = epoch_;

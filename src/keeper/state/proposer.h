@@ -43,6 +43,9 @@ class Proposer {
 
   // Returns the stamp for the next record with kUnstamped in the next call of add_events.
   Timestamp allocate_stamp();
+  Timestamp get_max_supplied_timestamp(const ShardRecord& record, Timestamp partition_clock) const {
+    return std::min(record.get_window_end(partition_clock), partition_clock + options_.max_timestamp_lead);
+  }
   // `type` is kEvents or kGroupedEvents.
   void add_events(ShardId shard, SectionType type, SharedBytes body, Timestamp highest_timestamp);
   // Required before each section whose frames use `dictionary`. Logs it once after each snapshot.

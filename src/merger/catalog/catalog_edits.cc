@@ -92,6 +92,8 @@ void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& reco
   STORYLOG_CHECK(record.expired_through >= previous.expired_through, "expired_through={}", record.expired_through);
   STORYLOG_CHECK(record.merged_through >= previous.merged_through, "merged_through={}", record.merged_through);
   STORYLOG_CHECK(record.lost_through >= previous.lost_through, "lost_through={}", record.lost_through);
+  STORYLOG_CHECK(record.ids_expired_through >= previous.ids_expired_through, "ids_expired_through={}",
+                 record.ids_expired_through);
 }
 
 void record_loss(CatalogRecord& record, const Extent& extent) {
@@ -104,6 +106,7 @@ bool append_extent(CatalogRecord& record, const Extent& extent) {
   if (extent.start != record.merged_through || extent.end <= extent.start) return false;
   record.extents.push_back(extent);
   record.merged_through = extent.end;
+  record.ids_expired_through = std::max(record.ids_expired_through, extent.ids_expired_through);
   record_loss(record, extent);
   return true;
 }

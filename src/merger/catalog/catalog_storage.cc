@@ -47,6 +47,7 @@ Result<CatalogVersion> assemble_version(StoryId story, const Entries& entries, c
   const auto record = std::make_shared<CatalogRecord>(CatalogRecord{head->expired_through, head->merged_through});
   record->lost_through = head->lost_through;
   record->last_loss_at = head->last_loss_at;
+  record->ids_expired_through = head->ids_expired_through;
   record->abandonment_count = head->abandonment_count;
   record->id_slice_bits = head->id_slice_bits;
   const auto add_extents = [&](Extents extents) { std::ranges::copy(extents, std::back_inserter(record->extents)); };
@@ -133,6 +134,7 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   CatalogHead head{record.expired_through, record.merged_through};
   head.lost_through = record.lost_through;
   head.last_loss_at = record.last_loss_at;
+  head.ids_expired_through = record.ids_expired_through;
   head.abandonment_count = record.abandonment_count;
   head.id_slice_bits = record.id_slice_bits;
   head.totals = count_retained_events(record);

@@ -34,26 +34,28 @@ void fetch_statuses(Session& session, const std::set<StoryId>& stories, Freshnes
   run_concurrent_loop(session.get_runtime(), requests.size(), 1, send_request, [=] { callback(*statuses); });
 }
 
-// The grace period lets a replay that started at the oldest retained time get ahead of the deletions.
-Timestamp get_expiry_time(const StoryStatus& status, Duration grace_period) {
-  return status.is_deleted ? Timestamp::max() : status.expired_through - grace_period;
+// A deletion raises the keepers' id floor, which fails the retries and unverified replays that began below it. The
+// delay also lets a replay that started at the oldest retained time get ahead of the deletions.
+Timestamp get_deletable_through(const StoryStatus& status, Duration collect_interval) {
+  constexpr int kDelayIntervalCount = 10;
+  return status.is_deleted ? Timestamp::max() : status.expired_through - kDelayIntervalCount * collect_interval;
 }
 
-// Yields the stories of the entries that are due to expire and have not. A record advances by at least `grace_period`
-// at a time, which bounds the write rate of a story with retention.
+// Yields the stories of the entries that are due to expire and have not. A record advances by at least
+// `collect_interval` at a time, which bounds the write rate of a story with retention.
 void select_due_stories(Tiers& tiers, std::vector<SegmentFileEntry> entries, const Statuses& statuses,
-                        Duration grace_period, const StoriesCallback& callback) {
+                        Duration collect_interval, const StoriesCallback& callback) {
   std::erase_if(entries, [&](const SegmentFileEntry& entry) {
     return !statuses.contains(entry.story) ||
-           get_expiry_time(statuses.at(entry.story), grace_period) < entry.extent.end;
+           get_deletable_through(statuses.at(entry.story), collect_interval) < entry.extent.end;
   });
   const auto list_due_stories = [=](const CatalogRecords& records) {
     std::set<StoryId> stories;
     for (const SegmentFileEntry& entry : entries) {
       if (!records.contains(entry.story)) continue;
       const Timestamp expired_through = records.at(entry.story)->expired_through;
-      const Timestamp expiry_time = get_expiry_time(statuses.at(entry.story), grace_period);
-      if (expired_through < entry.extent.end && expired_through <= expiry_time - grace_period)
+      const Timestamp deletable_through = get_deletable_through(statuses.at(entry.story), collect_interval);
+      if (expired_through < entry.extent.end && expired_through <= deletable_through - collect_interval)
         stories.insert(entry.story);
     }
     return stories;
@@ -64,12 +66,13 @@ void select_due_stories(Tiers& tiers, std::vector<SegmentFileEntry> entries, con
   });
 }
 
-// Only current statuses expire events, because a cached retention may have been extended since.
+// Deleting files cannot be undone, so only statuses from the metadata store permit it.
 void expire_stories(Tiers& tiers, const std::set<StoryId>& stories, const Task& on_done) {
-  const Duration grace_period = tiers.options.collect_interval;
+  const Duration collect_interval = tiers.options.collect_interval;
   fetch_statuses(tiers.session, stories, Freshness::kCurrent, [=, &tiers](const Statuses& statuses) {
-    const auto mutation = [statuses, grace_period](StoryId story, CatalogRecord& record) {
-      return statuses.contains(story) && expire_extents(record, get_expiry_time(statuses.at(story), grace_period));
+    const auto mutation = [statuses, collect_interval](StoryId story, CatalogRecord& record) {
+      return statuses.contains(story) &&
+             expire_extents(record, get_deletable_through(statuses.at(story), collect_interval));
     };
     tiers.catalog.update_records(stories, mutation, [on_done](const CatalogRecords& /*records*/) { on_done(); });
   });

@@ -39,8 +39,10 @@ SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optiona
     Extent& copy = draft.table.entries.back().extent;
     STORYLOG_CHECK(copy.end == move.sources[index].extent.end, "the copy ends at {}, unlike its sources", copy.end);
     copy.is_lost = is_lost;
-    for (const SegmentFileEntry& source : sources.first(run.size()))
+    for (const SegmentFileEntry& source : sources.first(run.size())) {
       copy.last_loss_at = std::max(copy.last_loss_at, source.extent.last_loss_at);
+      copy.ids_expired_through = std::max(copy.ids_expired_through, source.extent.ids_expired_through);
+    }
   }
   draft.finish_content();
   return draft;

@@ -19,7 +19,7 @@ struct PendingRangeContent {
   std::vector<std::shared_ptr<const void>> buffers;
   bool is_lost = false;
   Timestamp last_loss_at;         // Extent::last_loss_at.
-  Timestamp ids_expired_through;  // IdExpiry::expired_through.
+  Timestamp ids_expired_through;  // Extent::ids_expired_through.
 };
 
 // Reads a pending range, or a non-empty prefix of it, from the keepers.

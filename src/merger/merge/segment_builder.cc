@@ -30,8 +30,7 @@ SegmentFileDraft encode_segments(const std::vector<PendingRangeContent>& content
     draft.add_segment(std::exchange(segments[index], {}));
     draft.table.entries.back().extent.is_lost = contents[index].is_lost;
     draft.table.entries.back().extent.last_loss_at = contents[index].last_loss_at;
-    if (contents[index].ids_expired_through != Timestamp())
-      draft.table.id_expiries.push_back({contents[index].story, contents[index].ids_expired_through});
+    draft.table.entries.back().extent.ids_expired_through = contents[index].ids_expired_through;
   }
   draft.finish_content();
   return draft;

@@ -44,7 +44,8 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
                               watermarks.archived_through,
                               page->blocks,
                               page->slices ? page->slices->assign_mergers(tiers_.directory) : std::vector<TierSlice>(),
-                              page->lost_ranges};
+                              page->lost_ranges,
+                              page->record->ids_expired_through};
     if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
     responder.send_reply(reply, page->records);
   });
@@ -58,7 +59,9 @@ void TierReadService::read_empty_tail(const ReadTierRequest& request, const Read
     if (*empty_through == start) {
       return responder.send_error(make_error(ErrorCode::kNotFound, "the range from {} is in the keeper tier", start));
     }
-    responder.send_reply({{*empty_through}, reply.merged_through, reply.archived_through});
+    ReadTierReply extended_reply = reply;
+    extended_reply.next_position = {*empty_through};
+    responder.send_reply(extended_reply);
   };
   tiers_.session.call_coordinator(GetStoryRequest{request.story}, 1s, [=, this](const Result<GetStoryReply>& story) {
     if (!story) return responder.send_error(story.error());

@@ -45,7 +45,7 @@ struct SegmentFileTable {
   uint64_t content_checksum = 0;
   std::vector<SegmentFileEntry> entries;
   std::vector<StoryDescriptor> stories;  // Of the segments, unless those come from a file of version 0.1.0.
-  std::vector<IdExpiry> id_expiries;     // Empty before version 0.4.0.
+  std::vector<IdExpiry> id_expiries;     // Only for segments of version 0.4.0, whose extents lack the id floor.
 
   STORYLOG_FIELDS((1, file), (2, holders), (3, merged_at), (4, compaction_count), (5, content_size_bytes),
                   (6, content_checksum), (7, entries), (8, stories), (9, id_expiries))

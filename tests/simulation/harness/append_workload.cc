@@ -98,8 +98,10 @@ void AppendWorkload::repeat_operation_id() {
   const size_t index = draw_earlier_call();
   const AppendCall& original = history_.appends[index];
   if (original.operation_id.empty()) return;
+  // Only other content frees the id of an expired event.
+  const bool may_expire = client_.scenario.retention && original.story == client_.scenario.temporary_story;
   send_append({.story = original.story, .operation_id = original.operation_id, .content = original.content},
-              random_.draw_bool(0.8) ? std::string(client_.state.payloads[index]) : draw_payload());
+              random_.draw_bool(may_expire ? 0.4 : 0.8) ? std::string(client_.state.payloads[index]) : draw_payload());
 }
 
 void AppendWorkload::start_race(const std::string& story, const std::function<void(Writer&)>& attempt) {

@@ -102,27 +102,32 @@ void draw_special_workload(SeededRandom& random, Scenario& scenario) {
 
 Scenario draw_scenario(SeededRandom& random) {
   std::vector<std::string> stories = {"alpha/one", "alpha/two", "beta/one", "alpha/three", "beta/two"};
-  stories.resize(random.draw_integer(1, stories.size()));
-  Scenario scenario{.keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
-                    .coordinator_count = random.draw_integer(1, 3),
-                    .merger_count = random.draw_choice<size_t>({0, 2, 2, 3, 3}),
-                    .client_count = random.draw_integer(2, 4),
-                    .has_archive = random.draw_bool(0.7),
-                    .node_options = draw_node_options(random),
-                    .stories = stories,
-                    .temporary_story = stories.size() > 1 && random.draw_bool() ? stories[1] : "",
-                    .retention = random.draw_choice<std::optional<Duration>>({{}, {}, {}, 1s, 3s, 8s}),
-                    .has_recreation = random.draw_bool(),
-                    .max_append_interval = random.draw_choice<Duration>({30ms, 100ms, 1s}),
-                    .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
-                    .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
-                    .has_permanent_follows = random.draw_bool(0.3),
-                    .has_resharding = random.draw_bool(),
-                    .has_drains = random.draw_bool(0.3),
-                    .fault_phase_count = random.draw_choice<size_t>({1, 1, 1, 2}),
-                    .fault_phase_duration = random.draw_duration({3s, 20s}),
-                    .max_fault_interval = random.draw_choice<Duration>({400ms, 400ms, 2s, 5s}),
-                    .exceeds_fault_model = random.draw_bool(0.08)};
+  const bool has_retention = random.draw_bool(0.25);
+  stories.resize(random.draw_integer(has_retention ? 2 : 1, stories.size()));
+  Scenario scenario{
+      .keeper_count = random.draw_choice<size_t>({2, 3, 3, 3, 4, 5}),
+      .coordinator_count = random.draw_integer(1, 3),
+      .merger_count = random.draw_choice<size_t>({0, 2, 2, 3, 3}),
+      .client_count = random.draw_integer(2, 4),
+      .has_archive = random.draw_bool(0.7),
+      .node_options = draw_node_options(random),
+      .stories = stories,
+      .temporary_story = has_retention || (stories.size() > 1 && random.draw_bool(0.35)) ? stories[1] : "",
+      .has_recreation = random.draw_bool(),
+      .max_append_interval = random.draw_choice<Duration>({30ms, 100ms, 1s}),
+      .max_read_interval = random.draw_choice<Duration>({200ms, 1s}),
+      .max_payload_bytes = random.draw_choice<size_t>({32, 300, 4000}),
+      .has_permanent_follows = random.draw_bool(0.3),
+      .has_resharding = random.draw_bool(),
+      .has_drains = random.draw_bool(0.3),
+      .fault_phase_count = random.draw_choice<size_t>({1, 1, 1, 2}),
+      .fault_phase_duration = random.draw_duration({3s, 20s}),
+      .max_fault_interval = random.draw_choice<Duration>({400ms, 400ms, 2s, 5s}),
+      .exceeds_fault_model = random.draw_bool(0.08)};
+  if (has_retention) {
+    scenario.retention = random.draw_choice<Duration>({1s, 1s, 3s, 8s});
+    vary_setting(random, scenario.node_options.merger.collect_interval, {200ms});  // Deletes files within the run.
+  }
   if (random.draw_bool(0.4)) scenario.contended_story_count = scenario.temporary_story.empty() ? 1 : 2;
   if (random.draw_bool(0.2)) scenario.keeper_utilization = 0.55;
   vary_setting(random, scenario.network_latency.max, {1ms, 3ms});

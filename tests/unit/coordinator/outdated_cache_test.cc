@@ -1,4 +1,5 @@
 // A coordinator that cannot reach the metadata store.
+#include "client/write/story_writer.h"
 #include "metadata/keys.h"
 #include "schema/clock_messages.h"
 #include "unit/coordinator/outdated_cache_fixture.h"
@@ -69,16 +70,15 @@ TEST_F(OutdatedCacheTest, ReplayHasNoIdTwiceAfterAMissedRetentionChange) {
   }
   cut_off_first_coordinator(true);
   ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 5s}), Succeeds());
+  StoryWriter writer(*session_, kStory, {});
   ASSERT_TRUE(wait_until([&] {
-    const Result<Timestamp> timestamp = append_event(kStory, "first");
-    return timestamp && session_->estimate_cluster_time() - *timestamp < 5s;
+    return *wait_for_callback<bool>([&](auto callback) {
+      writer.append_event({.payload = "other content", .operation_id = "first"},
+                          [callback](const AppendResult& result) { callback(result.has_value()); });
+    });
   }));
   use_coordinator(0);
-  for (const char* source : {kStory, "lab"}) {
-    const Result<std::vector<std::string>> operation_ids = replay_operation_ids(source);
-    ASSERT_FALSE(operation_ids) << testing::PrintToString(*operation_ids);
-    EXPECT_EQ(operation_ids.error().code, ErrorCode::kExpired);
-  }
+  for (const char* source : {kStory, "lab"}) expect_operation_ids(source, {"first"});
 }
 
 TEST_F(OutdatedCacheTest, ClientsPreferCoordinatorWithConfirmedCache) {

@@ -158,6 +158,7 @@ TEST_F(StoryLifecycleTest, OnlyExplicitCreationReusesDeletedName) {
 }
 
 TEST_F(StoryLifecycleTest, DeletionAppliesBeforeASuppliedTimestampInTheFuture) {
+  scenario_.node_options.keeper.max_timestamp_lead = 1h;  // As before version 0.5.0.
   start_cluster(3);
   ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
   const Timestamp timestamp = *append_event("lab/sweep", "deleted");
@@ -184,6 +185,7 @@ TEST_F(StoryLifecycleTest, DeletionAppliesBeforeASuppliedTimestampInTheFuture) {
 }
 
 TEST_F(StoryLifecycleTest, RestartedCoordinatorFinishesTheDeletionOfAStoryWithAFutureTimestamp) {
+  scenario_.node_options.keeper.max_timestamp_lead = 1h;  // As before version 0.5.0.
   start_cluster(3);
   ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
   const Timestamp timestamp = *append_event("lab/sweep", "deleted");
@@ -212,6 +214,7 @@ TEST_F(StoryLifecycleTest, RestartedCoordinatorFinishesTheDeletionOfAStoryWithAF
 }
 
 TEST_F(StoryLifecycleTest, ChronicleIsReadableAfterDeletingAStoryWithAFutureTimestamp) {
+  scenario_.node_options.keeper.max_timestamp_lead = 1h;  // As before version 0.5.0.
   start_cluster(3);
   ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep", {.acceptance_window = 1h}}), Succeeds());
   const Timestamp supplied_timestamp = *append_event("lab/sweep", "deleted") + 2min;

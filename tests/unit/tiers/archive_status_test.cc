@@ -52,6 +52,7 @@ TEST_F(ArchiveStatus, StatusNamesALossUntilItsRangeExpires) {
   wait_until_confirmed();
   erase_objects(get_object_key());
   wait_for_problems(Contains(HasSubstr(get_object_key())));
+  simulator_.run_for(9 * options_.collect_interval);
   wait_for_problems(testing::IsEmpty());
   EXPECT_EQ(get_replay_error(), ErrorCode::kExpired);
 }

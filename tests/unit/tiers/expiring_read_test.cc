@@ -9,7 +9,7 @@ namespace {
 using ExpiringRead = TierCluster;
 
 TEST_F(ExpiringRead, AReplaySkipsARangeThatExpiresWhileTheMergersAreUnreachable) {
-  options_.collect_interval = 1s;
+  options_.collect_interval = 100ms;
   start_cluster({.retention = 10s});
   append_events();
   wait_until_merged();
@@ -40,7 +40,7 @@ TEST_F(ExpiringRead, ALookupWithAnOutdatedCatalogRecordDoesNotReportAnExpiredIdA
     });
   };
   for (const Host* merger : list_mergers()) ASSERT_GT(*read_page_size(merger), 0);
-  simulator_.run_for(1min);
+  simulator_.run_for(1min + 9 * options_.collect_interval);
   for (const Host* merger : list_mergers()) {
     const Result<size_t> size_bytes = read_page_size(merger);
     ASSERT_FALSE(size_bytes) << merger->get_name();
@@ -54,10 +54,11 @@ TEST_F(ExpiringRead, ALookupFindsBothEventsOfAnIdThatWasStoredAgainAfterItsExpir
   options_.archive_after = options_.collect_interval = 1h;
   start_cluster({.retention = 1s});
   for (int round = 0; round < 2; ++round) {
-    writer_->append_event({.operation_id = "chosen"}, [this](const AppendResult& result) {
-      ASSERT_FALSE(result->duplicate);
-      end_ = result->timestamp + 1ns;
-    });
+    writer_->append_event({.payload = std::to_string(round), .operation_id = "chosen"},
+                          [this](const AppendResult& result) {
+                            ASSERT_FALSE(result->duplicate);
+                            end_ = result->timestamp + 1ns;
+                          });
     simulator_.run_for(15s);
     session_->invalidate_story(kStoryPath);
     ASSERT_TRUE(

@@ -15,15 +15,18 @@ class LaggingClockTest : public TierCluster {
 
   // Each id has its own writer, so that all shards of a split story store some.
   void start_appends(size_t first_id, size_t end_id) {
+    const std::string_view payload = reader_ ? "second" : "first";  // Only other content frees an id.
     for (size_t id = first_id; id < end_id; ++id) {
       ++pending_count_;
       writers_.emplace_back(*session_, kStoryPath, StoryWriterOptions{})
-          .append_event({.operation_id = std::to_string(id)}, [this, id](const AppendResult& result) {
-            --pending_count_;
-            if (!result && result.error().code == ErrorCode::kOutcomeUnknown) return start_appends(id, id + 1);
-            EXPECT_TRUE(result) << result.error().message;
-            if (result && !result->duplicate) ++stored_count_;
-          });
+          .append_event({.payload = payload, .operation_id = std::to_string(id)},
+                        [this, id](const AppendResult& result) {
+                          --pending_count_;
+                          if (!result && result.error().code == ErrorCode::kOutcomeUnknown)
+                            return start_appends(id, id + 1);
+                          EXPECT_TRUE(result) << result.error().message;
+                          if (result && !result->duplicate) ++stored_count_;
+                        });
     }
   }
 
@@ -110,7 +113,6 @@ TEST_F(LaggingClockTest, ReplayHasNoIdTwiceIfTheRetentionWasOnceShorter) {
   EXPECT_EQ(count_repeated_ids(), 0);
 }
 
-// The first reuse frees all ids, so the other leaders hear of the expiry from a keeper instead of a coordinator.
 TEST_F(LaggingClockTest, ReplayOfASplitStoryHasNoIdTwice) {
   scenario_.keeper_count = 6;
   start_cluster();

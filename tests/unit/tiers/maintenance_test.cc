@@ -299,6 +299,7 @@ TEST_F(ArchiveTier, RetentionDeletesObjectsDespiteStoriesThatNeverExpire) {
   wait_until_archived();
   expect_all_events();
   const std::string name = format_segment_file_name(get_catalog_record().extents.front().file);
+  simulator_.run_for(9 * options_.collect_interval);
   EXPECT_TRUE(simulator_.run_until([&] {
     return std::ranges::none_of(simulator_.get_object_store().get_objects(),
                                 [&](const auto& object) { return object.first.ends_with(name); });

@@ -302,8 +302,9 @@ TEST_F(SkippedStory, AReplayWithAnOutdatedLayoutDoesNotReturnAnIdTwice) {
     session_->invalidate_story(kStoryPath);
     session_->cache_layout(kStoryPath, layout_);
     const Outcome outcome = run_replay({source}, {.timeout = 2s});
-    EXPECT_LT(outcome.payloads.size(), 2) << source;
-    EXPECT_FALSE(outcome.verdict) << source;
+    EXPECT_THAT(outcome.payloads, ElementsAre("second")) << source;
+    ASSERT_TRUE(outcome.verdict) << source;
+    EXPECT_THAT(outcome.verdict->skipped_stories, ElementsAre(kStoryPath)) << source;
   }
   simulator_.get_network().heal_all();
   EXPECT_TRUE(run_replay({kStoryPath}).verdict);

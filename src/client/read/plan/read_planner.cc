@@ -170,7 +170,6 @@ void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> lay
   if (!layout && (layout.error().code == ErrorCode::kExpired || layout.error().code == ErrorCode::kNotFound))
     session_.invalidate_story(path, specification_.pinned_story);
   if (layout) {
-    layout->may_be_outdated = true;  // Until handle_refresh replaces it.
     if (specification_.pinned_story) {
       layout->expired_through = {};
       plan_.parameters.ignores_retention = true;

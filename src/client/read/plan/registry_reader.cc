@@ -209,7 +209,6 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (reply->layout) {
     // The coordinator may not have recorded the registration yet.
     if (!unregistered_stories_.contains(story)) reply->layout->story.created_at = pending.mapped().get_floor();
-    reply->layout->may_be_outdated |= context_.is_story_unconfirmed(story);
     context_.record_opened_story(reply->layout->story);
     return on_story_(std::move(*reply->layout));
   }

@@ -53,8 +53,6 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
   }
   start = std::max(start, {layout.expired_through, {}});
   context_.record_story_start(layout.story.path, start.timestamp);
-  if (!context_.is_follow() && !context_.get_parameters().ignores_retention)
-    reused_ids_.add_story(layout, context_.get_session().estimate_cluster_time());
   if (const auto& followed = context_.get_parameters().followed_stories;
       followed && role != StoryRole::kChronicleMember)
     (*followed)[layout.story.path] = layout.story.id;
@@ -78,6 +76,9 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   const std::optional<Error>& error = context_.get_error();
   context_.get_allowance().start_update(takes_batch);
   for (const StoryIndex index : context_.take_discarded_stories()) remove_story(index);
+  for (const StoryIndex index : context_.take_id_floor_conflicts()) {
+    if (const auto story = stories_.find(index); story != stories_.end()) story->second.resolve_id_floor_conflict();
+  }
   for (const auto& registry : registries_) {
     if (!error) registry->advance_registry();
   }
@@ -104,7 +105,6 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
 }
 
 std::optional<Result<EventBatch>> RangeScan::take_batch() {
-  if (id_lookup_.has_batch()) return id_lookup_.take_batch();
   VerdictTracker& tracker = context_.get_tracker();
   const uint32_t max_bytes = context_.get_parameters().get_batch_size_bytes();
   OrderKey frontier = tracker.get_frontier();
@@ -113,15 +113,11 @@ std::optional<Result<EventBatch>> RangeScan::take_batch() {
   interleave_events(buffers, frontier, max_bytes, batch);
   for (const PageBuffer* buffer : buffers) context_.mark_story_due(buffer->get_story_index());
 
-  Result<std::vector<ReuseCandidates>> candidates = reused_ids_.check_events(batch.events);
-  if (!candidates) return candidates.error();
   const Result<bool> has_news = tracker.finish_batch(batch);
   if (!has_news) return has_news.error();
   if (!*has_news) return std::nullopt;
   raise_min_timestamp(batch);
-  if (candidates->empty()) return batch;
-  id_lookup_.start_check(std::move(batch), std::move(*candidates));
-  return std::nullopt;
+  return batch;
 }
 
 void RangeScan::raise_min_timestamp(const EventBatch& batch) {

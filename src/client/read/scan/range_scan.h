@@ -7,7 +7,6 @@
 
 #include "client/read/plan/recreation_watcher.h"
 #include "client/read/plan/registry_reader.h"
-#include "client/read/scan/reused_id_lookup.h"
 #include "storylog/read.h"
 
 namespace storylog {
@@ -46,8 +45,6 @@ class RangeScan {
   void update_story(StoryIndex index);
 
   ReadContext context_;
-  ReusedIdDetector reused_ids_{context_.get_parameters().end};
-  ReusedIdLookup id_lookup_{context_};
   std::vector<std::unique_ptr<RegistryReader>> registries_;
   std::map<std::string, RecreationWatcher> watchers_;  // By registry path.
   std::map<StoryIndex, StoryReader> stories_;

@@ -27,6 +27,38 @@ StoryReader::StoryReader(ReadContext& context, StoryLayout layout, StoryRole rol
   story_.refresh_layout = [this] { refresh_layout(); };
   position_ = std::min(std::max(start, {story_.layout.story.created_at, {}}), {context.get_parameters().end, {}});
   start_position_ = position_;
+  reset_id_floor_check();
+  open_sources();
+}
+
+void StoryReader::reset_id_floor_check() {
+  if (!context_.is_follow() && !context_.get_parameters().ignores_retention)
+    id_floor_check_ = IdFloorCheck(position_.timestamp);
+}
+
+void StoryReader::skip_expired_range(Timestamp expired_through) {
+  const bool has_consumed_event = id_floor_check_.has_event_below(position_);
+  position_ = {std::min(expired_through, context_.get_parameters().end), {}};
+  if (!has_consumed_event) reset_id_floor_check();
+}
+
+void StoryReader::resolve_id_floor_conflict() {
+  const std::optional<Timestamp> id_floor = id_floor_check_.find_conflict();
+  if (!id_floor) return;
+  if (id_floor_check_.has_event_below(position_)) {
+    STORYLOG_COVER("read.id_floor_passed_returned_event");
+    return context_.fail_read(
+        make_error(ErrorCode::kExpired,
+                   "the events of story {} below {} have expired during the replay, and an operation_id "
+                   "may have been used again; repeat the replay, or use a later start",
+                   get_path(), *id_floor));
+  }
+  STORYLOG_COVER("read.skipped_to_id_floor");
+  const StoryDescriptor& story = story_.layout.story;
+  context_.report_expired_range(story, role_ == StoryRole::kNamed ? Timestamp() : story.created_at, *id_floor);
+  story_.layout.expired_through = std::max(story_.layout.expired_through, *id_floor);
+  close_sources();
+  skip_expired_range(*id_floor);
   open_sources();
 }
 
@@ -40,11 +72,12 @@ void StoryReader::open_sources() {
   const Timestamp end = context_.get_parameters().end;
   // Only the keepers can tell whether an empty range has closed.
   if (story_.tier.value_or(Tier::kKeeper) != Tier::kKeeper && position_.timestamp < end) {
-    tier_source_ = std::make_unique<TierSource>(context_, story_, get_tier_observer(), position_, end);
+    tier_source_ = std::make_unique<TierSource>(context_, story_, id_floor_check_, get_tier_observer(), position_, end);
     return;
   }
   for (const PartitionRoute& route : std::exchange(story_.layout.routes, {}))
     context_.get_session().update_route(route);
+  id_floor_check_.replace_shards(story_.layout.shards);
   for (const ShardDescriptor& shard : story_.layout.shards) add_shard(shard, {});
 }
 
@@ -59,7 +92,7 @@ void StoryReader::close_sources() {
 void StoryReader::add_shard(const ShardDescriptor& shard, Timestamp handoff_time) {
   if (!visited_shards_.insert(shard.id).second) return;
   ShardSource::Observer& observer = *this;
-  shard_sources_.push_back(std::make_unique<ShardSource>(context_, story_, observer, shard,
+  shard_sources_.push_back(std::make_unique<ShardSource>(context_, story_, id_floor_check_, observer, shard,
                                                          std::max(position_, {trimmed_through_, {}}), handoff_time));
   // The shard adds nothing to a trimmed or expired range, or to one before the story's creation, so its lag must not
   // lower complete_through there.
@@ -178,7 +211,8 @@ void StoryReader::handle_trim(Timestamp trimmed_through) {
     return tier_source_->get_buffer().extend_range(trimmed_through_);
   }
   STORYLOG_COVER("read.switched_to_mergers");
-  tier_source_ = std::make_unique<TierSource>(context_, story_, get_tier_observer(), position_, trimmed_through_);
+  tier_source_ =
+      std::make_unique<TierSource>(context_, story_, id_floor_check_, get_tier_observer(), position_, trimmed_through_);
   if (story_.layout.mergers.empty()) refresh_layout();
 }
 
@@ -255,7 +289,7 @@ void StoryReader::replace_layout(StoryLayout layout) {
   story_.layout = std::move(layout);
   if (expiration_ && story_.layout.expired_through > position_.timestamp) {
     STORYLOG_COVER("read.skipped_expired_range");
-    position_ = {std::min(story_.layout.expired_through, context_.get_parameters().end), {}};
+    skip_expired_range(story_.layout.expired_through);
     context_.get_tracker().add_skipped_story(get_path());
     expiration_.reset();
     must_reopen = true;

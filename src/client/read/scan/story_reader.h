@@ -40,6 +40,10 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   // of those below the frontier, and before returning to the event loop.
   void request_pages();
 
+  // Starts again at the id floor, as at a later expiry, if no event was consumed. Otherwise ends the read with
+  // kExpired.
+  void resolve_id_floor_conflict();
+
   // Holds the read back at `tombstone` until the story's earlier events are consumed, and then discards the others.
   void set_tombstone(const Tombstone& tombstone);
 
@@ -57,6 +61,9 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
 
   // Calls `visit` with the buffer of each source.
   void visit_buffers(const auto& visit) const;
+  void reset_id_floor_check();
+  // Requires that the sources are then opened again.
+  void skip_expired_range(Timestamp expired_through);
   void open_sources();
   void close_sources();
   void add_shard(const ShardDescriptor& shard, Timestamp handoff_time);
@@ -81,6 +88,7 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   StoryPosition position_;  // Exactly the events below it were consumed.
   StoryPosition start_position_;
   Timestamp trimmed_through_;
+  IdFloorCheck id_floor_check_;  // Outlives the sources.
   std::unique_ptr<TierSource> tier_source_;
   std::vector<std::unique_ptr<ShardSource>> shard_sources_;
   std::unique_ptr<VerdictTracker::Source> tombstone_source_;  // Its floor is the tombstone's timestamp.

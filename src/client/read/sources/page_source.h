@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/read/sources/hedged_call.h"
+#include "client/read/sources/id_floor_check.h"
 #include "client/read/sources/page_buffer.h"
 
 namespace storylog {
@@ -17,14 +18,23 @@ class PageSource : protected HedgedCall::Handler {
   virtual void request_page() = 0;
 
  protected:
-  PageSource(ReadContext& context, const StorySelection& story, StoryPosition position, Timestamp end)
+  PageSource(ReadContext& context, const StorySelection& story, IdFloorCheck& id_floor_check, StoryPosition position,
+             Timestamp end)
       : context_(context),
         story_(story),
+        id_floor_check_(id_floor_check),
         buffer_(context.get_tracker(), context.get_usage(), story.layout.story.path, story.index, std::move(position),
                 end),
         call_(context.get_session(), *this) {}
 
   void schedule_update() { context_.schedule_story_update(story_.index); }
+
+  // Must follow the buffering of each page that has records.
+  void check_id_floor() {
+    if (buffer_.is_empty()) return;
+    id_floor_check_.record_page(buffer_.get_first_event(), std::min(buffer_.get_fetch_position(), {buffer_.get_end()}));
+    if (id_floor_check_.find_conflict()) context_.report_id_floor_conflict(story_.index);
+  }
 
   // Returns whether the buffer was discarded. A follow needs its events even if this source has found a loss after
   // them.
@@ -66,6 +76,7 @@ class PageSource : protected HedgedCall::Handler {
 
   ReadContext& context_;
   const StorySelection& story_;
+  IdFloorCheck& id_floor_check_;
   PageBuffer buffer_;
   HedgedCall call_;
   bool has_failed_ = false;

@@ -19,9 +19,10 @@ PartitionFeed& get_feed(Session& session, PartitionId partition) {
 
 }  // namespace
 
-ShardSource::ShardSource(ReadContext& context, const StorySelection& story, Observer& observer,
-                         const ShardDescriptor& shard, StoryPosition position, Timestamp handoff_time)
-    : PageSource(context, story, std::move(position), context.get_parameters().end),
+ShardSource::ShardSource(ReadContext& context, const StorySelection& story, IdFloorCheck& id_floor_check,
+                         Observer& observer, const ShardDescriptor& shard, StoryPosition position,
+                         Timestamp handoff_time)
+    : PageSource(context, story, id_floor_check, std::move(position), context.get_parameters().end),
       observer_(observer),
       shard_(shard),
       feed_(get_feed(context.get_session(), shard.partition)),
@@ -78,7 +79,9 @@ void ShardSource::request_page() {
 
 void ShardSource::end_subscription() {
   pushed_pages_.discard_pages();
-  if (subscription_id_ != 0) feed_.remove_subscription(std::exchange(subscription_id_, 0));
+  if (subscription_id_ == 0) return;
+  id_floor_check_.record_shard_progress(shard_.id, buffer_.get_final_through());
+  feed_.remove_subscription(std::exchange(subscription_id_, 0));
 }
 
 ShardSubscription ShardSource::describe_subscription() const {
@@ -95,6 +98,8 @@ void ShardSource::handle_release() {
 }
 
 void ShardSource::handle_page(FeedPage page, SharedBytes attachment) {
+  id_floor_check_.record_floor(page.ids_expired_through);
+  if (const auto& observer = context_.get_parameters().id_expiry_observer) observer(page.ids_expired_through);
   DictionaryList dictionaries =
       dictionary_cache_.add_dictionaries(dictionary_cache_.get_dictionaries(), std::exchange(page.dictionaries, {}));
   pushed_pages_.add_page(std::move(page), std::move(attachment), std::move(dictionaries), buffer_.get_fetch_position(),
@@ -205,6 +210,7 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
   is_decoding_ = false;
   if (!records) return call_.report_failure(node_name, records.error());
   is_reported_unknown_ = false;
+  id_floor_check_.record_shard_reply(shard_.id, reply);
   if (buffer_.get_fetch_position().timestamp < reply.trimmed_through) {
     call_.report_success(node_name);
     end_request();
@@ -240,11 +246,16 @@ void ShardSource::handle_reply(const std::string& node_name, const ReadShardRepl
 }
 
 Result<void> ShardSource::buffer_page(const ReadShardReply& reply, SharedBytes records) {
-  if (reply.record_locations.empty())
-    return buffer_.append_page(std::move(records), reply.next_position, reply.closed_through);
-  buffer_.allow_large_pages();
-  buffer_.append_valid_page(std::move(records), load_array<RecordLocation>(reply.record_locations), reply.next_position,
-                            reply.closed_through);
+  const bool has_records = !records.empty();
+  if (reply.record_locations.empty()) {
+    if (auto valid = buffer_.append_page(std::move(records), reply.next_position, reply.closed_through); !valid)
+      return valid;
+  } else {
+    buffer_.allow_large_pages();
+    buffer_.append_valid_page(std::move(records), load_array<RecordLocation>(reply.record_locations),
+                              reply.next_position, reply.closed_through);
+  }
+  if (has_records) check_id_floor();
   return {};
 }
 

@@ -27,8 +27,8 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   };
 
   // A successor passes its predecessor's `handoff_time`, through which it counts as closed even if it is not open.
-  ShardSource(ReadContext& context, const StorySelection& story, Observer& observer, const ShardDescriptor& shard,
-              StoryPosition position, Timestamp handoff_time);
+  ShardSource(ReadContext& context, const StorySelection& story, IdFloorCheck& id_floor_check, Observer& observer,
+              const ShardDescriptor& shard, StoryPosition position, Timestamp handoff_time);
   ~ShardSource() override;
 
   ShardId get_shard_id() const { return shard_.id; }

@@ -18,9 +18,9 @@ void limit_selection(ReadTierRequest& request, const TimeSet& unselected_times) 
 
 }  // namespace
 
-TierSource::TierSource(ReadContext& context, const StorySelection& story, Observer& observer, StoryPosition position,
-                       Timestamp end)
-    : PageSource(context, story, std::move(position), end), observer_(observer) {}
+TierSource::TierSource(ReadContext& context, const StorySelection& story, IdFloorCheck& id_floor_check,
+                       Observer& observer, StoryPosition position, Timestamp end)
+    : PageSource(context, story, id_floor_check, std::move(position), end), observer_(observer) {}
 
 void TierSource::request_page() {
   if (evict_buffer()) {
@@ -83,6 +83,8 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
 
 Result<void> TierSource::accept_reply(const Result<ReadTierReply>& reply, SharedBytes records) {
   if (Result<void> valid = check_progress(reply, buffer_.get_fetch_position()); !valid) return valid;
+  // The floor also covers the reply's slices, which lie below its merged_through.
+  id_floor_check_.record_tier_reply(reply->ids_expired_through, reply->merged_through);
   for (const TimeRange& range : reply->lost_ranges) context_.report_lost_range(story_.layout.story.path, range);
   // Beyond merged_through, each reply reports only how far the story has closed by now.
   const Timestamp closed_through = reply->next_position.timestamp;
@@ -94,7 +96,10 @@ Result<void> TierSource::accept_reply(const Result<ReadTierReply>& reply, Shared
 }
 
 Result<void> TierSource::append_page(SharedBytes records, const StoryPosition& next_position) {
-  return buffer_.append_page(std::move(records), next_position, next_position.timestamp);
+  const bool has_records = !records.empty();
+  Result<void> appended = buffer_.append_page(std::move(records), next_position, next_position.timestamp);
+  if (appended && has_records) check_id_floor();
+  return appended;
 }
 
 // Mergers cannot prove that an object is lost while one of them is absent. The story records replace any range of a

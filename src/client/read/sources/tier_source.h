@@ -17,8 +17,8 @@ class TierSource final : public PageSource {
     virtual void handle_data_loss(const Error& error) = 0;
   };
 
-  TierSource(ReadContext& context, const StorySelection& story, Observer& observer, StoryPosition position,
-             Timestamp end);
+  TierSource(ReadContext& context, const StorySelection& story, IdFloorCheck& id_floor_check, Observer& observer,
+             StoryPosition position, Timestamp end);
 
   void request_page() override;
 
