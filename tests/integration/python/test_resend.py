@@ -153,12 +153,19 @@ def test_resend_stores_no_event_again_after_a_later_one(
 @pytest.mark.parametrize("has_spool", [False, True])
 def test_the_append_command_refuses_a_generated_id_that_was_dropped(cluster, tmp_path, has_spool):
     with storylog.connect(cluster.endpoint, timeout=60) as client:
-        operation_id = client.story("lab/run").append("first").operation_id
+        original = client.story("lab/run").append("first")
         drop_operation_ids(client, "lab/run")
-    lines = [json.dumps(event) for event in ({"payload": "first", "operation_id": operation_id}, {"payload": "next"})]
+    # The first id is still found. The second is as old and has no event, like one whose event the mergers have deleted.
+    operation_ids = [original.operation_id, original.operation_id[:-1] + "f"]
+    events = [
+        *({"payload": "first", "operation_id": operation_id} for operation_id in operation_ids),
+        {"payload": "next"},
+    ]
+    lines = [json.dumps(event) for event in events]
     arguments = ["append", "lab/run", "--file=-"] + [f"--spool-directory={tmp_path / 'spool'}"] * has_spool
     result = cluster.run_client_command(*arguments, stdin="\n".join(lines).encode(), expected_status=1)
-    assert [record.get("error") for record in result.records] == ["EXPIRED", None]
+    assert [record.get("error") for record in result.records] == [None, "EXPIRED", None]
+    assert result.records[0]["duplicate"]
 
 
 def test_a_wait_names_its_events(cluster, signal_keepers, capfd):
