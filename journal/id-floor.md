@@ -26,6 +26,10 @@ now carries it. [The rules](../docs/internals/reads.md#reused-ids) use no clock 
 - An ended shard hands its part of the proof to its successors, and a subscription's progress counts. Otherwise a long replay of a split story would stay unverified.
 - A retry with the original's content frees no id, and mergers wait ten collect intervals before they delete.
 
+**Measured.** 304 new seeds passed. Of the 180 whose coverage was read, 36 reused an id and 11 refused a replay, against 239 and 88 of 800 before the refinements.
+That is about the same share, with another workload, so it shows no gain in the simulation, where no replay moved to the floor. In `IdFloorTest`, 200 default replays
+during continuous reuse all succeed. The real cluster's reproduction passes in 3 of 3 runs.
+
 **What remains.** A replay whose range is open, that has returned an event, fails at the next new event once the floor has passed the first one, even if another id was reused.
 0.4.0 failed there only beyond 200,000 events. Without reuse, that takes caller-chosen ids and a range that stays open until ten minutes after the event's expiry.
 Comparing ids instead would bring back the unbounded memory.
