@@ -148,7 +148,6 @@ void AccessPolicy::add_keeper_rules() {
   allow_any_token<DescribeShardRequest>();
   allow_any_token<ChangeClaimRequest>();
   allow_any_token<ListClaimsRequest>();
-  allow_any_token<FenceClaimsRequest>();
 
   add_rule<GetShardsRequest>([](const TokenRights& rights, const GetShardsRequest& request) {
     return check_resolution(rights, {.path = request.path});

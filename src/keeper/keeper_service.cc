@@ -81,7 +81,6 @@ void KeeperService::register_handlers() {
   register_partition_handler<AcceptShardLossRequest>();
   register_partition_handler<AnnounceSegmentLossRequest>();
   register_partition_handler<LowerMinRetentionRequest>();
-  register_partition_handler<FenceClaimsRequest>();
   register_partition_handler<ChangeClaimRequest>();
   register_partition_handler<ListClaimsRequest>();
   register_partition_handler<WidenShardWindowRequest>();

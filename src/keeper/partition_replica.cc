@@ -117,7 +117,7 @@ const NodeEndpoint* PartitionReplica::find_remote_leader() const {
 }
 
 // An unknown shard is rejected here, because it could open while the call is queued or forwarded.
-bool PartitionReplica::authorize_append(AppendCall& call) const {
+bool PartitionReplica::authorize_append(const AppendCall& call) const {
   const StoredShard* shard = partition_.state.find_shard(call.request.shard);
   if (shard == nullptr) {
     send_rejection(call.responder,
@@ -129,16 +129,7 @@ bool PartitionReplica::authorize_append(AppendCall& call) const {
     call.responder.send_error({ErrorCode::kPermissionDenied, "appending to a registry requires a node certificate"});
     return false;
   }
-  if (!call.responder.require_right(Right::kWrite, path)) return false;
-  if (call.responder.has_right(Right::kRead, path)) return true;
-  // A claim needs both rights, whichever interface appends its event.
-  for (const EventView event : EventRecords(call.records.view())) {
-    if (!can_affect_claim(event)) continue;
-    call.request.claim_refusal =
-        call.responder.get_rights()->check_right(Right::kRead, get_chronicle_name(path)).error();
-    break;
-  }
-  return true;
+  return call.responder.require_right(Right::kWrite, path);
 }
 
 SharedDictionary PartitionReplica::find_dictionary(const AppendRequest& request) const {
@@ -214,17 +205,6 @@ void PartitionReplica::handle_request(ResolveNowRequest request, Responder<Resol
   // The leader cannot check the client's rights.
   if (find_record(request.shard) != nullptr && try_forward_request(request, responder)) return;
   handle_request<ResolveNowRequest>(request, std::move(responder));
-}
-
-// An unknown shard is rejected here, because the rights cannot be checked for it.
-void PartitionReplica::handle_request(FenceClaimsRequest request, Responder<ControlReply> responder) {
-  const StoredShard* shard = partition_.state.find_shard(request.shard);
-  if (shard == nullptr)
-    return send_rejection(responder,
-                          leadership_ ? make_not_open_rejection(request.shard) : make_not_leader_rejection());
-  const std::string& path = shard->record.story.path;
-  if (!responder.require_right(Right::kWrite, path) || !responder.require_right(Right::kRead, path)) return;
-  if (!try_forward_request(request, responder)) handle_request<FenceClaimsRequest>(request, std::move(responder));
 }
 
 // An unknown shard is rejected here, because the rights cannot be checked for it.

@@ -36,7 +36,6 @@ class PartitionReplica final : public StateMachine {
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
   void handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder);
   void handle_request(TransferShardRequest request, Responder<ControlReply> responder);
-  void handle_request(FenceClaimsRequest request, Responder<ControlReply> responder);
   void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
   void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
   void handle_request(ListUnpublishedShardsRequest request, Responder<ListUnpublishedShardsReply> responder);
@@ -108,7 +107,7 @@ class PartitionReplica final : public StateMachine {
   // Returns null unless another keeper is known to lead.
   const NodeEndpoint* find_remote_leader() const;
   // Returns whether the caller's token may append to the shard, and answers the call if not.
-  bool authorize_append(AppendCall& call) const;
+  bool authorize_append(const AppendCall& call) const;
   void forward_append(AppendCall call, const Address& leader_address);
   template <typename Request>
   void handle_claim_request(Request request, Responder<typename Request::Reply> responder);

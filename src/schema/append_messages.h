@@ -31,7 +31,7 @@ enum class AppendStatus : uint8_t {
   kDeadlinePassed = 6,     // Excludes every other attempt with this or an earlier deadline too.
   kOriginalLost = 7,       // The id may belong to an event in a range that is unreadable.
   // These three exclude no other attempt, like an error or a rejection of the whole request.
-  kClaimRefused = 8,  // With AppendReply::claim_refusal.
+  kClaimRefused = 8,  // With AppendReply::claim_refusal: its kind or id is reserved for claims.
   // After these two, the request counts as rejected for those that are pipelined behind it.
   kRefused = 9,    // With AppendReply::refusal.
   kDeferred = 10,  // With AppendReply::deferral. The event must be sent again.
@@ -111,18 +111,6 @@ struct AppendRequest {
   bool waits_for_tick = false;
   uint64_t dictionary_hash = 0;     // Of the writer's dictionary, or 0. If the request is compressed, it uses that one.
   bool accepts_dictionary = false;  // The reply may have another one.
-  // If set, a new event is refused with kExpired unless the story has kept every id from this time on. The epoch
-  // stands for the story's creation, and any other time before that is refused too. See also FenceClaimsRequest.
-  std::optional<Timestamp> required_ids_from;
-  // A new event is refused with kInvalidArgument if the story may have had a shorter retention, unless it has not been
-  // shortened since `checked_change_count`.
-  Duration required_retention{};
-  std::optional<uint64_t> checked_change_count;  // Of a StoryLayout that has the required retention.
-  // If set, a new event is refused with kExpired if the story may have lost ids above this time.
-  // That error has one lost range, whose end is the lowest value that would pass.
-  std::optional<Timestamp> required_intact_from;
-  // Set by the keeper that checks the client's rights, if they do not suffice for events that satisfy can_affect_claim.
-  std::optional<Error> claim_refusal;
   // While the partition's log is lost, the request gets a rejection that the writer retries, instead of kDataLoss.
   bool waits_for_reopening = false;
   // From ChangeClaimReply. If set, the new events are deferred with kStampBoundReached unless all their stamps are
@@ -135,9 +123,8 @@ struct AppendRequest {
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
                   (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
                   (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
-                  (30, dictionary_hash), (31, accepts_dictionary), (40, required_ids_from), (41, required_retention),
-                  (42, required_intact_from), (45, checked_change_count), (50, claim_refusal),
-                  (60, waits_for_reopening), (80, retry_horizons), (100, stamp_bound))
+                  (30, dictionary_hash), (31, accepts_dictionary), (60, waits_for_reopening), (80, retry_horizons),
+                  (100, stamp_bound))
 };
 
 }  // namespace storylog

@@ -214,22 +214,8 @@ struct LowerMinRetentionRequest {
   PartitionId partition;
   ShardId shard;
   Duration min_retention{};
-  uint64_t change_count = 0;  // Of the StoryRecord after that change.
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention), (4, change_count))
-};
-
-// From the reply on, an open shard refuses each append whose `required_ids_from` is below `expired_through`.
-struct FenceClaimsRequest {
-  static constexpr MethodId kMethod = 47;
-  using Reply = ControlReply;
-
-  PartitionId partition;
-  ShardId shard;
-  Timestamp expired_through;  // As a coordinator has reported it.
-  bool allows_forwarding = false;
-
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, expired_through), (4, allows_forwarding))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, min_retention))
 };
 
 // Tells an open shard that its story's window is no longer narrow.

@@ -23,21 +23,17 @@ struct ShardInheritance {
   Timestamp accepted_loss_through;
   Timestamp ids_expired_through;
   std::optional<Duration> min_retention;
-  uint64_t retention_change_count = 0;
   Timestamp highest_bound;
   bool is_window_narrow = false;
   Timestamp lost_events_pending_at;
-  Timestamp claims_expired_through;
   Timestamp last_loss_at;
   Timestamp loss_accepted_at;
-  Timestamp claims_lost_through;
   std::optional<ClaimSummary> claims;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
                   (6, ids_expired_through), (7, min_retention), (8, highest_bound), (16, is_window_narrow),
                   (20, lost_through), (21, accepted_loss_through), (22, lost_events_pending_at), (23, last_loss_at),
-                  (24, loss_accepted_at), (25, claims_lost_through), (30, claims_expired_through),
-                  (35, retention_change_count), (100, claims))
+                  (24, loss_accepted_at), (100, claims))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to

@@ -28,13 +28,11 @@ struct RegisterIdsReply {
   std::map<uint32_t, IdRecord> originals;     // By the index of the fingerprint. All other ids are registered.
   // By index, the appends that would have delayed the others. None of their ids was registered.
   std::map<uint32_t, Deferral> deferred_appends;
-  Timestamp expired_through;          // Events below it may have been ignored, by this or an earlier check.
-  Timestamp unaccepted_lost_through;  // `lost_through`, or the epoch if that loss is accepted.
-  Timestamp lost_through;             // The end of the story's last lost range.
-  Timestamp claims_lost_through;      // Of the owner's ShardRecord.
+  Timestamp expired_through;  // Events below it may have been ignored, by this or an earlier check.
+  Timestamp lost_through;     // The end of the story's last lost range.
 
   STORYLOG_FIELDS((1, rejection), (2, append_rejection), (3, originals), (4, deferred_appends), (5, expired_through),
-                  (6, unaccepted_lost_through), (7, lost_through), (8, claims_lost_through))
+                  (7, lost_through))
 };
 
 // Asks the id owner for the original of each id. For an id without one, the owner logs that only `shard` may store it,

@@ -198,8 +198,7 @@ void StoryAdminService::set_retention(const SetRetentionRequest& request, const 
       return store_retention(request, record->story.id, responder);
     if (ChangeGuard(request.change_count).is_outdated(record->change_count))
       return responder.send_error(ChangeGuard::make_outdated_error());
-    const LowerMinRetentionRequest shard_request{.min_retention = request.retention,
-                                                 .change_count = record->change_count + 1};
+    const LowerMinRetentionRequest shard_request{.min_retention = request.retention};
     call_open_shards(context_.session, record->shards, shard_request, [=, this](const Result<void>& result) {
       result ? store_retention(request, record->story.id, responder) : responder.send_error(result.error());
     });

@@ -57,7 +57,7 @@ void StoryOperation::plan_handoffs() {
   LoadModel& model = context_.cluster.get_load_model();
   if (model.get_partition_count() == 0)
     return fail_operation({ErrorCode::kUnavailable, "no partition has a live leader"});
-  record_.handoffs = plan_resharding(record_.shards, record_.target_shard_count, model);
+  record_.handoffs = plan_resharding(record_.shards, get_next_shard_count(record_), model);
   for (HandoffIntent& handoff : record_.handoffs) initialize_successors(handoff, context_.node.runtime);
   commit_step([this](StoryRecord& record) {
     if (!is_active(record) || !record.handoffs.empty() || record.shards != record_.shards) return false;

@@ -12,7 +12,11 @@ std::string get_state_name(const StoryRecord& record) {
 
 bool is_settled(const StoryRecord& record) {
   if (record.state == StoryState::kDeleted) return true;
-  return is_active(record) && record.handoffs.empty() && record.shards.size() == record.target_shard_count;
+  return is_active(record) && record.handoffs.empty() && record.shards.size() == get_next_shard_count(record);
+}
+
+uint32_t get_next_shard_count(const StoryRecord& record) {
+  return record.shards.size() > 1 && !record.shards.front().routes_by_writer ? 1 : record.target_shard_count;
 }
 
 StorySummary summarize_story(const StoryRecord& record) {

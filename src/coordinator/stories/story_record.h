@@ -20,6 +20,9 @@ inline bool is_listed(const StoryRecord& record) {
 
 // Returns whether no creation, resharding or deletion is unfinished.
 bool is_settled(const StoryRecord& record);
+// Returns the target of the next handoffs. The shards of a story that a release before 0.3.0 has split are joined
+// first, because none of them is an id owner, which claims need.
+uint32_t get_next_shard_count(const StoryRecord& record);
 
 StorySummary summarize_story(const StoryRecord& record);
 

@@ -320,7 +320,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   const Timestamp required_clock = std::max(call.request.min_timestamp, shard.record.min_stamp - 1ns);
   const bool may_store = partition_clock <= call.request.deadline;
 
-  EventRefusals refusals = append.list_initial_refusals(shard);
+  EventRefusals refusals = append.list_initial_refusals(shard, partition_.keeper.options.accepts_claim_events);
   if (may_store && !refusals.interrupts_sequence()) {
     if (append.check_lost_ids(shard, partition_clock, refusals))
       shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);

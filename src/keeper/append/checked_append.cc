@@ -128,31 +128,6 @@ Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timest
   return make_error(ErrorCode::kUnavailable, "the operation ids of the events before {} have expired", expired_through);
 }
 
-Result<void> CheckedAppend::check_required_ids(const StoredShard& shard) const {
-  if (!call_.request.required_ids_from) return {};
-  const bool has_current_layout = call_.request.checked_change_count >= shard.record.retention_change_count;
-  if (const Duration retention = shard.record.min_retention.value_or(kMinRetention);
-      retention < call_.request.required_retention && !has_current_layout) {
-    return make_error(ErrorCode::kInvalidArgument, "the story's retention may be {}, but required_retention is {}",
-                      retention, call_.request.required_retention);
-  }
-  const Timestamp created_at = shard.record.story.created_at;
-  const Timestamp required_from = *call_.request.required_ids_from;
-  const Timestamp kept_from =
-      std::max({created_at, id_check_.get_min_id_horizon(shard), shard.record.claims_expired_through});
-  if (kept_from <= (required_from == Timestamp() ? created_at : required_from)) return {};
-  return make_error(ErrorCode::kExpired, "the operation ids of the events before {} have expired", kept_from);
-}
-
-Result<void> CheckedAppend::check_intact_from(const StoredShard& shard) const {
-  const Timestamp lost_through = id_check_.get_intact_from(shard);
-  if (lost_through <= call_.request.required_intact_from.value_or(Timestamp::max())) return {};
-  Error error =
-      make_error(ErrorCode::kExpired, "operation ids of the events before {} may have been lost", lost_through);
-  error.lost_ranges.push_back({shard.record.story.path, Timestamp(), lost_through});
-  return error;
-}
-
 const IdRecord* CheckedAppend::find_original(const StoredShard& shard, size_t index) const {
   return id_check_.find_original(shard, id_check_.get_ids()[index]);
 }
@@ -163,35 +138,29 @@ bool CheckedAppend::needs_stamp(const StoredShard& shard, const EventRefusals& r
   });
 }
 
-EventRefusals CheckedAppend::list_initial_refusals(const StoredShard& shard) const {
+EventRefusals CheckedAppend::list_initial_refusals(const StoredShard& shard, bool accepts_claim_events) const {
   EventRefusals refusals(events_.size());
-  if (const std::optional<Error>& error = call_.request.claim_refusal)
-    refusals.refuse_claims(*error, [&](size_t index) { return can_affect_claim(events_[index]); });
-  const auto is_new = [&](size_t index) { return is_new_event(shard, index); };
-  if (id_check_failure_) {
-    refusals.defer_events(*id_check_failure_, is_new);
-  } else if (const Result<void> kept = check_required_ids(shard); !kept) {
-    refusals.refuse_events(kept.error(), is_new);
+  // A release before 0.5.0 may have stored the event, so its retry is still a duplicate.
+  const auto is_reserved = [&](size_t index) {
+    if (accepts_claim_events || !can_affect_claim(events_[index])) return false;
+    const IdRecord* original = find_original(shard, index);
+    if (original == nullptr) return !id_check_failure_;
+    return original->content_checksum != compute_content_checksum(events_[index]);
+  };
+  if (has_matching_index(events_.size(), is_reserved)) {
+    refusals.refuse_claims({ErrorCode::kInvalidArgument,
+                            "the kinds claim and claim-renewal, and operation ids of the form claim/HASH/NUMBER, are "
+                            "reserved for the events of claims"},
+                           is_reserved);
   }
+  if (id_check_failure_)
+    refusals.defer_events(*id_check_failure_, [&](size_t index) { return is_new_event(shard, index); });
   return refusals;
 }
 
 bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition_clock, EventRefusals& refusals) const {
   const ShardRecord& record = shard.record;
-  const auto refuse_lost_claims = [&](Timestamp lost_through, const auto& may_be_lost) {
-    const auto is_refused = [&](size_t index) { return events_[index].kind == kClaimKind && may_be_lost(index); };
-    if (!has_matching_index(events_.size(), is_refused)) return;
-    refusals.refuse_claims(
-        make_error(ErrorCode::kDataLoss,
-                   "story {0} may have lost events before {1}, so this claim may have been won already; to allow "
-                   "new claims anyway, run `storylog story accept-loss {0}`, or with '*' for all stories",
-                   record.story.path, lost_through),
-        is_refused);
-  };
   const auto is_new = [&](size_t index) { return is_new_event(shard, index); };
-  if (record.story.may_repeat_claims && record.accepted_loss_through == Timestamp())
-    refuse_lost_claims(record.story.created_at, is_new);
-
   const auto may_be_lost = [&](size_t index) {
     return id_check_.get_ids()[index].id_time - kMaxIdLead < record.lost_through && is_new(index);
   };
@@ -206,13 +175,6 @@ bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition
       return is_deferring;
     });
   }
-  if (const Timestamp lost_through = id_check_.get_unaccepted_lost_through(shard); lost_through != Timestamp()) {
-    refuse_lost_claims(lost_through, [&](size_t index) {
-      return id_check_.get_ids()[index].id_time - kMaxIdLead < lost_through && is_new(index);
-    });
-  }
-  // This comes last, because it makes a client search for its claim, which is useless before the acceptance.
-  if (const Result<void> intact = check_intact_from(shard); !intact) refusals.refuse_events(intact.error(), is_new);
   return is_deferring;
 }
 

@@ -60,10 +60,10 @@ class CheckedAppend {
   // Returns whether a new event that is not refused needs a keeper stamp.
   bool needs_stamp(const StoredShard& shard, const EventRefusals& refusals) const;
 
-  // Returns the refusals that apply after the deadline too: for the client's rights, an abandoned check or expired ids.
-  EventRefusals list_initial_refusals(const StoredShard& shard) const;
-  // Checks the new events whose ids may belong to a lost range. Refuses a claim, which may have been won before. While
-  // a merger may still publish an event's original, defers it and all later new events, and returns true.
+  // Returns the refusals that apply after the deadline too: for the events of claims, and for an abandoned check.
+  EventRefusals list_initial_refusals(const StoredShard& shard, bool accepts_claim_events) const;
+  // Checks the new events whose ids may belong to a lost range. While a merger may still publish an event's original,
+  // defers it and all later new events, and returns true.
   bool check_lost_ids(const StoredShard& shard, Timestamp partition_clock, EventRefusals& refusals) const;
 
   // Decides every event's outcome, reserves the ids of the accepted ones, and passes them to `proposer`.
@@ -72,10 +72,6 @@ class CheckedAppend {
 
  private:
   std::optional<Timestamp> find_conflict_time(size_t index) const;
-  // Checks AppendRequest::required_ids_from and, with it, `required_retention`.
-  Result<void> check_required_ids(const StoredShard& shard) const;
-  // Checks AppendRequest::required_intact_from.
-  Result<void> check_intact_from(const StoredShard& shard) const;
   const IdRecord* find_original(const StoredShard& shard, size_t index) const;
   AppendOutcome decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                Proposer& proposer) const;

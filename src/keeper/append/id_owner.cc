@@ -133,9 +133,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optio
   owner.ids->load_surviving_ids(partition_.keeper.session, owner.record, partition_.log.advance_clock());
   const auto is_decided = [&](const CheckedId& id) { return id.original || (id.step == IdStep::kDone && !rejection); };
   RegisterIdsReply reply{.expired_through = call.check.get_min_id_horizon(owner),
-                         .unaccepted_lost_through = call.check.get_unaccepted_lost_through(owner),
-                         .lost_through = call.check.get_lost_through(owner),
-                         .claims_lost_through = owner.record.claims_lost_through};
+                         .lost_through = call.check.get_lost_through(owner)};
   RegisteredIds new_ids{{call.request.shard, call.request.range}};
   new_ids.fingerprints.reserve(ids.size());
   for (uint32_t append_index = 0, end_index = 0; end_index < ids.size(); ++append_index) {

@@ -177,8 +177,6 @@ void IdCheck::finish_registration(const RegisterIdsReply& reply, uint32_t first_
   bound_ = bound;
   owner_expired_through_ = std::max(owner_expired_through_, reply.expired_through);
   owner_lost_through_ = reply.lost_through;
-  owner_unaccepted_lost_through_ = reply.unaccepted_lost_through;
-  owner_claims_lost_through_ = reply.claims_lost_through;
 }
 
 bool IdCheck::may_store_ids(const StoredShard& shard, Timestamp max_timestamp) const {
@@ -212,8 +210,7 @@ Timestamp IdCheck::get_unaccepted_lost_through(const StoredShard& shard) const {
   const Timestamp lost_through = std::max(record.lost_through, resolved_lost_through_);
   const bool is_accepted =
       lost_through <= record.accepted_loss_through && get_last_loss_at(shard) <= record.loss_accepted_at;
-  return std::max(owner_unaccepted_lost_through_,
-                  is_accepted ? Timestamp() : std::max(lost_through, record.claims_lost_through));
+  return is_accepted ? Timestamp() : std::max(lost_through, get_last_loss_at(shard));
 }
 
 }  // namespace storylog::keeper

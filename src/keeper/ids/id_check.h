@@ -84,14 +84,10 @@ class IdCheck {
   Timestamp get_lost_through(const StoredShard& shard) const {
     return std::max({owner_lost_through_, resolved_lost_through_, shard.record.lost_through});
   }
-  // Returns the lowest AppendRequest::required_intact_from that passes.
-  Timestamp get_intact_from(const StoredShard& shard) const {
-    return std::max({get_lost_through(shard), owner_claims_lost_through_, shard.record.claims_lost_through});
-  }
   Timestamp get_last_loss_at(const StoredShard& shard) const {
     return std::max(resolved_last_loss_at_, shard.record.last_loss_at);
   }
-  // Returns the end of the last lost range that this shard or the id owner has not accepted, or the epoch.
+  // Returns the end of the last lost range that this shard has not accepted, or the epoch.
   Timestamp get_unaccepted_lost_through(const StoredShard& shard) const;
 
  private:
@@ -116,8 +112,6 @@ class IdCheck {
   Timestamp bound_;
   Timestamp owner_expired_through_;
   Timestamp owner_lost_through_;
-  Timestamp owner_unaccepted_lost_through_;
-  Timestamp owner_claims_lost_through_;
 };
 
 // Returns whether a generated id is too new for any event below the trim point. This needs no filter, so such

@@ -384,11 +384,8 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
                       record.story.path, record.last_loss_at);
   }
   const Timestamp now = partition_.log.advance_clock();
-  // A client may have read a step between the announcement of its segment's loss and the abandonment.
-  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at) {
-    record.claims_lost_through = std::max(record.claims_lost_through, now);
-    record.claims.reset();
-  }
+  // The table may have been loaded from events that are lost now.
+  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at) record.claims.reset();
   record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, std::min(now, max_loss_time)});
   // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
   record.accepted_loss_through =
@@ -401,7 +398,6 @@ Result<ControlReply> ShardCommands::execute_request(const AnnounceSegmentLossReq
   if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
   ShardRecord record = *proposer_.find_shard(request.shard);
   record.last_loss_at = std::max(record.last_loss_at, request.loss_time);
-  record.claims_lost_through = std::max(record.claims_lost_through, partition_.log.advance_clock());
   record.claims.reset();
   proposer_.update_shard(std::move(record));
   return ControlReply();
@@ -420,24 +416,10 @@ Result<ControlReply> ShardCommands::execute_request(const WidenShardWindowReques
   return ControlReply();
 }
 
-Result<ControlReply> ShardCommands::execute_request(const FenceClaimsRequest& request) {
-  if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
-  if (const Timestamp now = partition_.log.advance_clock(); request.expired_through > now) {
-    return ControlReply{make_unavailable_rejection(
-        fmt::format("expired_through={} is after the keeper's time, {}", request.expired_through, now))};
-  }
-  ShardRecord record = *proposer_.find_shard(request.shard);
-  if (request.expired_through <= record.claims_expired_through) return ControlReply();
-  record.claims_expired_through = request.expired_through;
-  proposer_.update_shard(std::move(record));
-  return ControlReply();
-}
-
 Result<ControlReply> ShardCommands::execute_request(const LowerMinRetentionRequest& request) {
   if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
   ShardRecord record = *proposer_.find_shard(request.shard);
   record.min_retention = std::min(record.min_retention.value_or(kMinRetention), request.min_retention);
-  record.retention_change_count = std::max(record.retention_change_count, request.change_count);
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

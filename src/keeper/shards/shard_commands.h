@@ -26,7 +26,6 @@ class ShardCommands {
   Result<ControlReply> execute_request(const AcceptShardLossRequest& request);
   Result<ControlReply> execute_request(const AnnounceSegmentLossRequest& request);
   Result<ControlReply> execute_request(const LowerMinRetentionRequest& request);
-  Result<ControlReply> execute_request(const FenceClaimsRequest& request);
   Result<ControlReply> execute_request(const WidenShardWindowRequest& request);
 
  private:

@@ -59,20 +59,16 @@ ShardInheritance ShardRecord::get_inheritance() const {
           accepted_loss_through,
           ids_expired_through,
           min_retention,
-          retention_change_count,
           highest_bound,
           story.is_window_narrow,
           lost_events_pending_at,
-          claims_expired_through,
           last_loss_at,
           loss_accepted_at,
-          claims_lost_through,
           claims};
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   min_retention = is_open() ? std::min(min_retention, inheritance.min_retention) : inheritance.min_retention;
-  retention_change_count = std::max(retention_change_count, inheritance.retention_change_count);
   state = ShardState::kOpen;
   story.is_window_narrow &= inheritance.is_window_narrow;
   floor = std::max(floor, inheritance.floor);
@@ -84,10 +80,8 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
   last_loss_at = std::max(last_loss_at, inheritance.last_loss_at);
   loss_accepted_at = std::max(loss_accepted_at, inheritance.loss_accepted_at);
-  claims_lost_through = std::max(claims_lost_through, inheritance.claims_lost_through);
   lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
-  claims_expired_through = std::max(claims_expired_through, inheritance.claims_expired_through);
   highest_bound = std::max(highest_bound, inheritance.highest_bound);
   if (is_id_owner(shard) && is_id_owner(inheritance.predecessor.shard)) claims = inheritance.claims;
   predecessors.push_back(inheritance.predecessor);

@@ -53,16 +53,11 @@ struct ShardRecord {
   Timestamp lost_events_pending_at;  // The partition clock at the last StoryWatermark::has_pending_lost_events.
   // No younger event has expired. Absent if unknown, as in a restored shard or one that an earlier release logged.
   std::optional<Duration> min_retention;
-  uint64_t retention_change_count = 0;  // The highest LowerMinRetentionRequest::change_count.
-  Timestamp widened_at;                 // The shard was closed through it when its narrow window was widened.
-  Timestamp claims_expired_through;     // The highest FenceClaimsRequest::expired_through.
+  Timestamp widened_at;  // The shard was closed through it when its narrow window was widened.
   // The clock limit of the last known restoration of any shard of the story, or a later announced loss time. New claims
   // are also refused until the next field reaches it, because a new lost range may end below `accepted_loss_through`.
   Timestamp last_loss_at;
   Timestamp loss_accepted_at;
-  // The partition clock when a loss was last announced or accepted. What a client knew of a claim before then may be
-  // lost, even above `lost_through`.
-  Timestamp claims_lost_through;
   // Only in the id owner. Absent if the claims need a full load: in a record of a release before 0.5.0, and after a
   // loss.
   std::optional<ClaimSummary> claims;
@@ -102,13 +97,13 @@ struct ShardRecord {
   // Returns whether `trimmed_through` rose. It never passes get_event_end().
   bool trim_through(Timestamp published_through);
 
+  // Releases before 0.5.0 stored the numbers 28, 30 and 35.
   STORYLOG_FIELDS((1, story), (2, shard), (3, state), (4, floor), (5, min_stamp), (6, highest_timestamp),
                   (7, trimmed_through), (8, skipped_ids_through), (9, prefetched_ids_through), (10, changed_at),
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
-                  (27, loss_accepted_at), (28, claims_lost_through), (30, claims_expired_through),
-                  (35, retention_change_count), (100, claims))
+                  (27, loss_accepted_at), (100, claims))
 };
 
 }  // namespace storylog::keeper

@@ -51,12 +51,6 @@ TEST_F(EventRefusalTest, QuotaRefusesOnlyNewEvents) {
   EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
 }
 
-TEST_F(EventRefusalTest, RequiredIdsRefuseOnlyNewEvents) {
-  AppendRequest request = make_append_request();
-  request.required_ids_from = story_.created_at - 1s;
-  EXPECT_EQ(expect_refused_around_duplicate(request, kRefused).refusal->code, ErrorCode::kExpired);
-}
-
 TEST_F(EventRefusalTest, StampBoundDefersOnlyNewEventsUntilTheDeadline) {
   AppendRequest request = make_append_request();
   request.stamp_bound = simulator_.get_time();
@@ -110,13 +104,22 @@ TEST_F(EventRefusalTest, FailedLookupDefersOnlyEventsWithoutAKnownOriginal) {
   EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
 }
 
-TEST_F(EventRefusalTest, LostRangeDefersOnlyNewIdsAndThenRefusesOnlyNewClaims) {
+TEST_F(EventRefusalTest, LostRangeDefersOnlyNewIdsUntilTheWaitForItsPublicationEnds) {
   report_loss();
   expect_refused_around_duplicate(make_append_request(), kDeferred);
   simulator_.run_for(31s);
-  const Result<AppendReply> reply = try_append({{"stored"}, {.operation_id = "job", .kind = "claim"}, {"new"}});
-  EXPECT_THAT(list_outcomes(*reply), ElementsAre(Pair(kDuplicate, _), Pair(kClaimRefused, _), Pair(kStored, _)));
-  EXPECT_EQ(reply->claim_refusal->code, ErrorCode::kDataLoss);
+  EXPECT_THAT(append_events({{"stored"}, {"new"}}), ElementsAre(Pair(kDuplicate, _), Pair(kStored, _)));
+}
+
+TEST_F(EventRefusalTest, RefusesOnlyTheKindsAndIdsOfClaims) {
+  const Result<AppendReply> reply = try_append({{"stored"},
+                                                {.operation_id = "job", .kind = "claim"},
+                                                {.operation_id = "stored", .kind = "claim-renewal"},
+                                                {format_finish_id("job")},
+                                                {.operation_id = "claim/job", .kind = "claims"}});
+  EXPECT_THAT(list_outcomes(*reply), ElementsAre(Pair(kDuplicate, _), Pair(kClaimRefused, _), Pair(kClaimRefused, _),
+                                                 Pair(kClaimRefused, _), Pair(kStored, _)));
+  EXPECT_EQ(reply->claim_refusal->code, ErrorCode::kInvalidArgument);
 }
 
 }  // namespace

@@ -412,39 +412,23 @@ TEST_F(RegistrationTest, RefusesAClaimThatIsRegisteredForAShardWithAnUnpublished
   ASSERT_THAT(call_leader(kFirstPartition, make_registration(kRemote, {"step", "a"})), IsAccepted());
   report_loss(kSecondPartition);
   simulator_.run_for(31s);  // The wait for the publication ends, so the registrations become void.
-  const auto append_claim = [&](const ShardDescriptor& shard) {
-    return wait_for_reply(send_append(make_request(shard), {{.operation_id = "step", .kind = "claim"}}));
+  const auto take_claim = [&, call_count = 0](const std::string& claim_id) mutable {
+    return *call_leader(kFirstPartition, ChangeClaimRequest{.partition = kFirstPartition,
+                                                            .shard = kOwner.id,
+                                                            .epoch = partitions_.at(kFirstPartition).route.epoch,
+                                                            .nonce = std::to_string(++call_count),
+                                                            .deadline = simulator_.get_time() + 1s,
+                                                            .claim_id = claim_id,
+                                                            .owner = "agent"});
   };
-  EXPECT_THAT(append_claim(kOwner), IsError(ErrorCode::kDataLoss));
+  EXPECT_EQ(take_claim("step").error.value().code, ErrorCode::kDataLoss);
   // The owner commits the loss before it replaces the registration.
-  EXPECT_THAT(append_claim(kLocal), IsRejected(RejectionReason::kUnavailable));
+  EXPECT_THAT(wait_for_reply(send_append(make_request(kLocal), {{"step"}})), IsRejected(RejectionReason::kUnavailable));
   change_leader(kFirstPartition, 1);
   trim_story(kFirstPartition, publish_events());  // This watermark reports no loss.
-  for (const ShardDescriptor& shard : {kLocal, kLocal, kOwner})
-    EXPECT_THAT(append_claim(shard), IsError(ErrorCode::kDataLoss));
+  for (const char* claim_id : {"step", "other"})
+    EXPECT_EQ(take_claim(claim_id).error.value().code, ErrorCode::kDataLoss);
   EXPECT_THAT(append_to(kLocal, {{"a"}}), ElementsAre(Pair(kStored, _)));
-
-  ASSERT_THAT(call_leader(kFirstPartition, AcceptShardLossRequest{kFirstPartition, kOwner.id}), IsAccepted());
-  EXPECT_THAT(list_outcomes(*append_claim(kLocal)), ElementsAre(Pair(kStored, _)));
-}
-
-TEST_F(RegistrationTest, AcceptanceAtTheOwnerRefusesAnEarlierRequiredIntactFromInEveryShard) {
-  const Timestamp step_time = simulator_.get_time();
-  simulator_.run_for(1s);
-  const AcceptShardLossRequest acceptance{
-      .partition = kFirstPartition, .shard = kOwner.id, .may_have_lost_range = true};
-  ASSERT_THAT(call_leader(kFirstPartition, acceptance), IsAccepted());
-  simulator_.run_for(1s);
-  const auto append_step = [&](const ShardDescriptor& shard, Timestamp intact_from) {
-    AppendRequest request = make_request(shard);
-    request.required_ids_from = Timestamp();
-    request.required_intact_from = intact_from;
-    return wait_for_reply(send_append(request, make_events(fmt::format("{}", shard.id), 1)));
-  };
-  for (const ShardDescriptor& shard : {kOwner, kLocal, kRemote}) {
-    EXPECT_THAT(append_step(shard, step_time), IsError(ErrorCode::kExpired));
-    EXPECT_THAT(list_outcomes(*append_step(shard, simulator_.get_time())), ElementsAre(Pair(kStored, _)));
-  }
 }
 
 TEST_F(RegistrationTest, RestoredOwnerWaitsForEveryBoundThatItMayHaveGranted) {
