@@ -42,6 +42,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [expiring-ids](expiring-ids.md): Ids that expire during a call
 - [id-floor](id-floor.md): Servers report which ids may have been reused, so no replay has one twice
 - [leases](leases.md): Leases and conditional claims without server state
+- [claims-at-one-leader](claims-at-one-leader.md): Why one leader decides claims, and leases pause in outages
 
 ## Speed of appends
 

@@ -1,7 +1,8 @@
 # Leases and conditional claims
 
 **Problem.** In a trial with three agents, one that died after its claim dropped the run, a paused job and its replacement both stored
-a result, and 18 of 100 claims won on a stale view. [docs/internals/claims.md](../docs/internals/claims.md) has the design that followed.
+a result, and 18 of 100 claims won on a stale view. The design that followed was a chain of events that clients
+search. Release 0.5.0 [replaced it](claims-at-one-leader.md).
 
 ## Finding the newest step
 

@@ -6,7 +6,7 @@
   All 64 renewals took 1.1 s before that change, and 1.4 s with 1,800 renewals in the range. The runs shared their cores with other clusters.
 - **Cause.** In `ClaimSearch::start_loss_scan`, each search read and decoded all claim events of the range by itself, and a timeout discarded its progress.
 - **Fix.** The searches of a session share one scan per story (`SurvivingStepIndex`), which keeps its progress after a timeout.
-  [docs/internals/claims.md](../../docs/internals/claims.md#steps-inside-lost-ranges) has the rules for its reuse.
+  Since 0.5.0, the leader's [full load](../../docs/internals/claims.md#full-load) reads the range once for all clients.
   With real processes and 156,000 renewals in the range, all 64 renewals succeeded in 1.0 s, and in 1.4 s from a new client.
 - **Cost.** A search that finds its claim in the index needs one more lookup. The index has an entry, without a payload, for each claim with a step in a lost range.
   A search that needs a short range can wait behind another's long scan.
