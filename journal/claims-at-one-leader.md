@@ -45,6 +45,20 @@ so `LeasePausesWithoutALeader` has two outages instead.
 | A story that 0.1.0 or 0.2.0 has split is joined at its first claim | The coordinators join it and split it again at once | A join that a keeper requests would pin the shard count if the keeper then died. In the coordinator it is two lines, and resumes by itself |
 | A released claim leaves its pool | It counts until its fence ends | It is listed as held until then, so a pool would have shown more holders than its limit |
 
+## Costs
+
+One thread decoded 240,000 renewals of 6,000 claims and applied them to a table, three times, on a machine with twice as many busy threads as cores.
+
+| | Estimated | Measured |
+|---|---|---|
+| Decoding and applying one renewal, whose payload has 236 bytes | 3.4 µs | 5.5 to 6.2 µs |
+| So a load of 24,000 events | 80 ms | About 140 ms |
+| So a full load, for each retained day of 600 renewals a second | 3 min | About 5 min |
+| A table of 6,000 claims, by its own accounting | 1.5 MB | 4.1 MB |
+| A listing of its expired claims, if there are none | | 0.1 µs |
+
+In the simulator, which counts no CPU time, renewals of those 6,000 claims resume within 1 s of a leader's power loss or of a split.
+
 ## Wrong guesses
 
 - **`accepted_loss_through` seemed to say whether a lost range is accepted.** It is a time, so an acceptance also covers a segment of an earlier time that is lost later. A read
