@@ -168,8 +168,11 @@ void ClaimService::handle_request(ListClaimsRequest request, Responder<ListClaim
   if (story == nullptr) return;
   if (story->listings.size() >= kMaxWaitingListingCount)
     return send_rejection(responder, make_overload_rejection("too many listings wait for the story's claims"));
-  try_finish_listing(*story, story->listings.emplace(story->listings.end(), std::move(request), std::move(responder),
-                                                     story->request_time + kListingTimeout));
+  const auto listing = story->listings.emplace(story->listings.end());
+  listing->request = std::move(request);
+  listing->responder = std::move(responder);
+  listing->deadline = story->request_time + kListingTimeout;
+  try_finish_listing(*story, listing);
 }
 
 bool ClaimService::try_finish_listing(Story& story, std::list<WaitingListing>::iterator listing) {
