@@ -15,6 +15,7 @@ import storylog
 RUN_COUNT = 12
 STEP_COUNT = 10
 LEASE_SECONDS = 2
+TIMEOUT_SECONDS = 300  # The agent waits this long for a cluster that is down.
 CLAIM_IDS = [f"launch/run-{index}" for index in range(RUN_COUNT)]
 
 
@@ -30,17 +31,16 @@ def find_last_step(events: Sequence[storylog.Event], run_id: str) -> int:
 
 
 def train_model(story: storylog.Story, claim: storylog.Claim, learning_rate: float, first_step: int) -> None:
-    """Simulate a job that logs checkpoints, renews its lease, and finishes the claim with its result."""
+    """Simulate a job that logs checkpoints, and finishes the claim with its result."""
     loss = abs(math.log10(learning_rate / 3e-4))
-    with story.writer() as writer:
+    with claim.keep_alive(), story.writer(timeout=TIMEOUT_SECONDS) as writer:
         for step in range(first_step, STEP_COUNT + 1):
             time.sleep(0.02)
-            claim.renew()
             checkpoint = {"step": step, "loss": loss + 1 / step}
             writer.append(checkpoint, kind="checkpoint", run_id=claim.run_id, operation_id=f"{claim.run_id}/{step}")
         evaluation = {"learning_rate": learning_rate, "loss": loss}
         writer.append(evaluation, kind="evaluation", run_id=claim.run_id, operation_id=f"{claim.run_id}/evaluation")
-    claim.finish({"loss": loss})
+    claim.finish({"loss": loss}, timeout=TIMEOUT_SECONDS)
 
 
 def steer_search(story: storylog.Story, agent_name: str) -> None:
@@ -49,16 +49,13 @@ def steer_search(story: storylog.Story, agent_name: str) -> None:
     def print_status(message: str) -> None:
         print(f"{agent_name}: {message}\n", end="", flush=True)
 
-    story.append({"agent": agent_name}, kind="agent-start")  # Also creates the story.
-    while unfinished := [status for status in story.list_claims(CLAIM_IDS) if status.state != "finished"]:
-        candidate = next((status for status in unfinished if status.state != "held"), None)
-        if candidate is None:
-            time.sleep(0.1)
-            continue
+    story.append({"agent": agent_name}, kind="agent-start", timeout=TIMEOUT_SECONDS)  # Also creates the story.
+    while candidates := story.wait_for_claimable(CLAIM_IDS):
+        candidate = candidates[0]
         run_index = CLAIM_IDS.index(candidate.operation_id)
         run_id = f"run-{run_index}"
         # After a restore from a backup, the search repeats the steps whose events are lost.
-        view = story.replay(latest=True, kinds=["checkpoint", "evaluation"], skip_lost=True)
+        view = story.replay(latest=True, kinds=["checkpoint", "evaluation"], skip_lost=True, timeout=TIMEOUT_SECONDS)
         evaluations = [event.json() for event in view.events if (event.run_id, event.kind) == (run_id, "evaluation")]
         if evaluations:  # An agent with an outdated listing may have given the claim another learning rate.
             learning_rate = evaluations[0]["learning_rate"]
@@ -74,12 +71,13 @@ def steer_search(story: storylog.Story, agent_name: str) -> None:
             kinds=["evaluation"],
             run_id=run_id,
             payload={"learning_rate": learning_rate},
+            timeout=TIMEOUT_SECONDS,
         )
         if not claim.won:
             print_status("a new evaluation came first" if claim.stale else f"lost {run_id} to {claim.owner}")
             continue
         first_step = find_last_step(view.events, run_id) + 1
-        action = "launching" if claim.generation == 1 else "taking over"
+        action = "launching" if candidate.state == "free" else "taking over"
         print_status(f"{action} {run_id} at step {first_step}, with learning rate {learning_rate:.2g}")
         try:
             train_model(story, claim, learning_rate, first_step)

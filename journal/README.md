@@ -43,6 +43,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-floor](id-floor.md): Servers report which ids may have been reused, so no replay has one twice
 - [leases](leases.md): Leases and conditional claims without server state
 - [claims-at-one-leader](claims-at-one-leader.md): Why one leader decides claims, and leases pause in outages
+- [leases](leases.md): Leases and conditional claims without server state, until 0.4.0
+- [claim-client](claim-client.md): The client of claims that a leader decides: outcomes, listings and keep-alive
 
 ## Speed of appends
 

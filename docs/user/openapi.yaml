@@ -92,9 +92,12 @@ paths:
     parameters: *story_path
     get:
       operationId: listClaims
-      summary: Look up claims, or scan the story for all of them
+      summary: Look up claims, or list all of them
       parameters:
         - $ref: "#/components/parameters/claim_id"
+        - {name: state, in: query, schema: {type: array, items: &claim_state {enum: [free, held, expired, finished]}}}
+        - {name: limit, in: query, description: Only the first this many claims., schema: {type: integer}}
+        - {name: after, in: query, description: Only higher ids., schema: {type: string}}
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -103,8 +106,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [items]
-                properties: {items: {type: array, items: {$ref: "#/components/schemas/ClaimStatus"}}}
+                required: [complete, complete_through, items]
+                properties:
+                  complete: {type: boolean}
+                  complete_through: {type: string, description: The list reflects every claim call before this time.}
+                  items: {type: array, items: {$ref: "#/components/schemas/ClaimStatus"}}
         default: *error
     post:
       operationId: claimId
@@ -125,6 +131,9 @@ paths:
                 lease: &lease {type: [string, number], description: "Seconds, or a duration such as 5m."}
                 unchanged_since: {type: [string, integer], description: RFC 3339 or nanoseconds.}
                 kinds: {type: array, items: {type: string}}
+                run_ids: {type: array, items: {type: string}}
+                pool: {type: string}
+                limit: {type: integer}
                 run_id: {type: string}
                 payload: &claim_payload {description: "A string is stored as UTF-8, and any other value as its JSON text."}
                 payload_base64: {type: string}
@@ -134,7 +143,7 @@ paths:
           content:
             application/json: {schema: {$ref: "#/components/schemas/Claim"}}
         "409":
-          description: Another call won, or the id belongs to an event that is not a claim.
+          description: The call lost, or the id belongs to an event that is not a claim.
           content:
             application/json:
               schema: {oneOf: [{$ref: "#/components/schemas/Claim"}, {$ref: "#/components/schemas/Error"}]}
@@ -206,6 +215,7 @@ paths:
                 generation: {type: integer}
                 result: *claim_payload
                 result_base64: {type: string}
+                kind: {type: string, description: Also stores the result as an event of this kind.}
       responses: *claim_update_responses
   /v1/chronicles/{chronicle}/stories/{story}:
     parameters: *story_path
@@ -423,7 +433,7 @@ components:
       required: [operation_id, state, owner, generation, timestamp, expires_at, run_id, complete]
       properties:
         operation_id: {type: string}
-        state: {enum: [free, held, expired, finished]}
+        state: *claim_state
         owner: *optional_string
         generation: {type: integer}
         timestamp: {oneOf: [*timestamp, {type: "null"}]}
@@ -437,7 +447,9 @@ components:
     Claim:
       allOf:
         - $ref: "#/components/schemas/ClaimStatus"
-        - {type: object, required: [won, stale], properties: {won: {type: boolean}, stale: {type: boolean}}}
+        - type: object
+          required: [won, stale, pool_full]
+          properties: {won: {type: boolean}, stale: {type: boolean}, pool_full: {type: boolean}}
     List:
       type: object
       required: [items]

@@ -23,6 +23,7 @@ namespace storylog {
 
 class ClientThread;
 class EventBuffer;
+class KeepAliveState;
 class ReaderState;
 class WriteBuffer;
 template <typename T>
@@ -194,6 +195,24 @@ class EventSource {
   std::vector<std::string> paths_;
 };
 
+// Renews a lease on the client's thread, also through outages. Copies share the renewals. They end with the last copy,
+// with the client, or when the holder releases, finishes or loses the claim.
+class KeepAlive {
+ public:
+  void stop() const;
+  // Waits until the renewals have ended. Fails with kLeaseLost after a takeover, and with any other refusal that has
+  // lasted for the whole lease.
+  Result<void> wait() const;
+  // Runs `callback` with the result of wait, possibly inside this call.
+  void notify_when_ended(std::function<void(Result<void>)> callback) const;
+
+ private:
+  friend class Story;
+  explicit KeepAlive(std::shared_ptr<KeepAliveState> state);
+
+  std::shared_ptr<KeepAliveState> state_;
+};
+
 // The first append creates the story and its chronicle.
 class Story : public EventSource {
  public:
@@ -211,11 +230,18 @@ class Story : public EventSource {
   // These fail with kLeaseLost unless `holder` still has the claim. After kOutcomeUnknown, repeat the call.
   ClaimResult renew_claim(ClaimHolder holder, std::optional<Duration> lease = std::nullopt) const;
   ClaimResult release_claim(ClaimHolder holder) const;
-  ClaimResult finish_claim(ClaimHolder holder, std::optional<std::string> result = std::nullopt) const;
+  ClaimResult finish_claim(ClaimHolder holder, std::optional<std::string> result = std::nullopt,
+                           std::optional<std::string> kind = std::nullopt) const;
   ClaimResult update_claim(ClaimHolder holder, ClaimUpdate update) const;
   void update_claim(ClaimHolder holder, ClaimUpdate update, const ClaimCallback& callback) const;
 
-  // Looks up the claims with `operation_ids`, in that order. Without them, scans the story for all claims.
+  // `on_lost` runs at most once, with the error of KeepAlive::wait.
+  [[nodiscard]] KeepAlive keep_alive(ClaimHolder holder, std::function<void(const Error&)> on_lost = {}) const;
+
+  // Looks up the claims with `operation_ids`, in that order. Without them, lists all claims by id.
+  ClaimListResult list_claims(std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options) const;
+  void list_claims(std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options,
+                   std::function<void(ClaimListResult)> callback) const;
   ClaimListResult list_claims(std::optional<std::vector<std::string>> operation_ids = std::nullopt,
                               Duration timeout = kDefaultTimeout) const;
   void list_claims(std::optional<std::vector<std::string>> operation_ids, Duration timeout,

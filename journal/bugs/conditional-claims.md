@@ -12,11 +12,9 @@
 
 **Cost.** A stored stale take, and a winning one whose range exceeds 250 ms, store one more event.
 
-**What remains of 3.** If the caller dies before its checkpoint and the range then becomes unreadable, no stored data says whether
-the take won. Counting it as stale could give two owners, since others may have reported it as the owner, and counting it as valid
-could break the condition. Other takes therefore still fail, or wait if the take expires within their timeout
-(`AbandonedClaimTest.KnownIssueStaleTakeBlocksOtherTakes`). The same holds for a winner's range of up to 250 ms that is lost
-while its take survives. A stale take of 0.3.0 has no `previous` state, and still leaves the claim free.
+**The rest of 3, fixed in 0.5.0.** If the caller died before its checkpoint and the range then became unreadable, no stored data said whether
+the take had won, so other takes failed. [The leader](../claim-client.md) now checks the condition, and a take counts only once that leader has confirmed it
+(`AbandonedClaimTest.StaleTakeBlocksNoOtherTake`). That combines the two options below, which a client could not do alone.
 
 No rule for the later caller can do better. Take two histories that differ only in one matching event in the take's range. In the one without
 it, the take is valid, and `list_claims` or a repeated `claim` has reported its owner, who may be at work. Once the range is unreadable, both
@@ -27,8 +25,3 @@ error is correct in both. A fix must therefore store the outcome while the range
 |---|---|
 | A take counts only once a checkpoint confirms it, and anybody may replace an unconfirmed one | `list_claims` needs only the `read` right, so it cannot store that checkpoint before it reports the owner. Winners of 0.3.0 have none |
 | A server stores the outcome, or retains the range as long as the take | It does not help if the range is lost before it is final, and a loss is the case that can block for good. After an expiry, the take expires too, within the length of its range |
-
-Someone who knows that the caller is dead can end the block at once: `list_claims` gives the owner and generation, with which `release_claim` frees the claim
-(`AbandonedClaimTest.ReleaseWithTheListedOwnerEndsTheBlock`).
-
-**Untried.** A window that is widened during the call is not added to the lease, so that call can return `expired`.

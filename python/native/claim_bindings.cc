@@ -10,21 +10,36 @@ namespace {
 
 using OptionalText = std::optional<std::string>;
 using TextList = std::vector<std::string>;
-// The ClaimFields and UpdateFields of storylog.claims.
-using ClaimFields = std::tuple<std::optional<int64_t>, OptionalText, TextList, std::string, OptionalText, int64_t>;
-using UpdateFields = std::tuple<uint8_t, std::optional<int64_t>, OptionalText, int64_t>;
+// The types of the same names in storylog.claims.
+using ClaimFields = std::tuple<std::optional<int64_t>, OptionalText, TextList, std::string, OptionalText, int64_t,
+                               TextList, std::string, uint64_t>;
+using UpdateFields = std::tuple<uint8_t, std::optional<int64_t>, OptionalText, int64_t, OptionalText>;
 using HolderFields = std::tuple<std::string, std::string, uint64_t, std::optional<int64_t>>;
+using ListFields = std::tuple<TextList, std::optional<uint64_t>, std::string, int64_t>;
 
 ClaimOptions make_options(const ClaimFields& fields) {
-  const auto& [lease_ns, unchanged_since, kinds, run_id, payload, timeout_ns] = fields;
-  ClaimOptions options{std::optional<Duration>(lease_ns), std::nullopt, kinds, run_id, payload, Duration(timeout_ns)};
+  const auto& [lease_ns, unchanged_since, kinds, run_id, payload, timeout_ns, run_ids, pool, limit] = fields;
+  ClaimOptions options{std::optional<Duration>(lease_ns),
+                       std::nullopt,
+                       kinds,
+                       run_id,
+                       payload,
+                       Duration(timeout_ns),
+                       run_ids,
+                       pool,
+                       limit};
   if (unchanged_since) options.unchanged_since = get_value_or_raise(parse_timestamp(*unchanged_since));
   return options;
 }
 
 ClaimUpdate make_update(const UpdateFields& fields) {
-  const auto& [action, lease_ns, result, timeout_ns] = fields;
-  return {ClaimAction{action}, std::optional<Duration>(lease_ns), result, Duration(timeout_ns)};
+  const auto& [action, lease_ns, result, timeout_ns, kind] = fields;
+  return {ClaimAction{action}, std::optional<Duration>(lease_ns), result, Duration(timeout_ns), kind};
+}
+
+ClaimListOptions make_list_options(const ListFields& fields) {
+  const auto& [states, limit, after, timeout_ns] = fields;
+  return {get_value_or_raise(parse_claim_states(states)), limit, after, Duration(timeout_ns)};
 }
 
 ClaimHolder make_holder(const HolderFields& fields) {
@@ -49,13 +64,16 @@ py::tuple convert_status(const ClaimStatus& status) {
 
 }  // namespace
 
-py::object convert_value(const Claim& claim) { return convert_status(claim) + py::make_tuple(claim.won, claim.stale); }
+py::object convert_value(const Claim& claim) {
+  return convert_status(claim) + py::make_tuple(claim.won, claim.stale, claim.pool_full);
+}
 
-py::object convert_value(const std::vector<ClaimStatus>& statuses) {
-  const py::object status_class = py::module_::import("storylog.claims").attr("ClaimStatus");
+py::object convert_value(const ClaimList& statuses) {
+  const py::module_ module = py::module_::import("storylog.claims");
+  const py::object status_class = module.attr("ClaimStatus");
   py::list objects;
   for (const ClaimStatus& status : statuses) objects.append(status_class(*convert_status(status)));
-  return objects;
+  return module.attr("ClaimList")(objects, statuses.complete, get_nanoseconds(statuses.complete_through));
 }
 
 void bind_claims(py::module_& module) {
@@ -76,12 +94,23 @@ void bind_claims(py::module_& module) {
                                       const HolderFields& holder, const UpdateFields& fields) {
     story.update_claim(make_holder(holder), make_update(fields), queue.make_callback(token));
   });
-  module.def("list_claims", [](const Story& story, const std::optional<TextList>& ids, int64_t timeout_ns) {
-    return convert_result(call_without_gil([&] { return story.list_claims(ids, Duration(timeout_ns)); }));
+  module.def("list_claims", [](const Story& story, const std::optional<TextList>& ids, const ListFields& fields) {
+    const ClaimListOptions options = make_list_options(fields);
+    return convert_result(call_without_gil([&] { return story.list_claims(ids, options); }));
   });
-  module.def("start_claim_listing",
-             [](CompletionQueue& queue, uint64_t token, const Story& story, const std::optional<TextList>& ids,
-                int64_t timeout_ns) { story.list_claims(ids, Duration(timeout_ns), queue.make_callback(token)); });
+  module.def("start_claim_listing", [](CompletionQueue& queue, uint64_t token, const Story& story,
+                                       const std::optional<TextList>& ids, const ListFields& fields) {
+    story.list_claims(ids, make_list_options(fields), queue.make_callback(token));
+  });
+  py::class_<KeepAlive>(module, "KeepAlive")
+      .def(py::init(
+          [](const Story& story, const HolderFields& holder) { return story.keep_alive(make_holder(holder)); }))
+      .def("stop", &KeepAlive::stop)
+      .def("wait",
+           [](const KeepAlive& renewals) { raise_on_error(call_without_gil([&] { return renewals.wait(); })); });
+  module.def("start_keep_alive_wait", [](CompletionQueue& queue, uint64_t token, const KeepAlive& renewals) {
+    renewals.notify_when_ended(queue.make_callback(token));
+  });
 }
 
 }  // namespace storylog::python

@@ -14,7 +14,7 @@ namespace py = pybind11;
 
 py::object convert_value(const Acknowledgement& acknowledgement);
 py::object convert_value(const Claim& claim);
-py::object convert_value(const std::vector<ClaimStatus>& statuses);
+py::object convert_value(const ClaimList& statuses);
 py::object convert_value(const Verdict& verdict);
 py::object convert_value(const EventBatch& batch);
 

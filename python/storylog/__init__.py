@@ -11,7 +11,7 @@ from . import admin, aio
 from ._arguments import Duration, Time
 from ._native import AppendFuture, __version__, format_timestamp
 from ._reading import FollowOptions, ReplayOptions
-from .claims import Claim, ClaimStatus
+from .claims import Claim, ClaimList, ClaimStatus
 from .client import Client, EventSource, EventStream, Story, Writer, connect
 from .errors import (
     DataLossError,
@@ -46,6 +46,7 @@ __all__ = [
     "Acknowledgement",
     "AppendFuture",
     "Claim",
+    "ClaimList",
     "ClaimStatus",
     "Client",
     "DataLossError",

@@ -1,5 +1,7 @@
 """The claim tools of the MCP server. Their docstrings are the tool descriptions."""
 
+import asyncio
+import contextlib
 import dataclasses
 from typing import Any
 
@@ -8,6 +10,9 @@ from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_erro
 from ._native import format_timestamp
 from ._payloads import encode_json
 from .claims import ClaimStatus
+from .errors import StorylogError
+
+_MAX_LISTED_COUNT = MAX_REPLY_BYTES // 32
 
 
 def _convert_status(status: ClaimStatus) -> dict[str, Any]:
@@ -25,6 +30,11 @@ def _convert_status(status: ClaimStatus) -> dict[str, Any]:
 class ClaimTools:
     def __init__(self, client: aio.Client) -> None:
         self._client = client
+        self._renewal_tasks: set[asyncio.Task[None]] = set()
+
+    async def _renew_until_ended(self, story: str, claim: aio.Claim) -> None:
+        with contextlib.suppress(StorylogError):  # The holder's next call reports it.
+            await self._client.story(story)._wait_for_renewals(claim._get_caller()[1])
 
     async def claim(
         self,
@@ -36,12 +46,18 @@ class ClaimTools:
         kinds: list[str] | None = None,
         run_id: str = "",
         payload: str = "",
+        run_ids: list[str] | None = None,
+        pool: str = "",
+        limit: int | None = None,
+        keep_alive: bool = False,
     ) -> str:
         """Claim a piece of work, such as a launch, in the story CHRONICLE/STORY. Do the work only if `won` is true.
 
         With `lease` (seconds, or text such as "5m"), another call can take the claim over unless it is renewed in time.
-        With `unchanged_since` (a replay's `complete_through`), the call loses as `stale` if an event of `kinds` (by
-        default, any event) came first: replay, and decide again. After OUTCOME_UNKNOWN, claim again and check `owner`.
+        With `keep_alive`, this server renews it until it is released or finished, or the server exits.
+        With `unchanged_since` (a replay's `complete_through`), the call loses as `stale` if an event of `kinds` and
+        `run_ids` came first: replay, and decide again. With `pool`, it loses as `pool_full` while `limit` other claims
+        of that pool are held. After OUTCOME_UNKNOWN, claim again and check `owner`.
         """
         with convert_errors():
             claim = await self._client.story(story).claim(
@@ -52,7 +68,14 @@ class ClaimTools:
                 kinds=kinds,
                 run_id=run_id,
                 payload=payload or None,
+                run_ids=run_ids,
+                pool=pool,
+                limit=limit,
             )
+        if claim.won and keep_alive:
+            task = asyncio.create_task(self._renew_until_ended(story, claim))
+            self._renewal_tasks.add(task)
+            task.add_done_callback(self._renewal_tasks.discard)
         return encode_json(_convert_status(claim))
 
     async def renew_claim(
@@ -69,25 +92,50 @@ class ClaimTools:
             status = await self._client.story(story).release_claim(operation_id, owner, generation)
         return encode_json(_convert_status(status))
 
-    async def finish_claim(self, story: str, operation_id: str, owner: str, generation: int, result: str = "") -> str:
-        """Store the one result of a won claim, which is never won again. Fails with LEASE_LOST after a takeover."""
-        with convert_errors():
-            status = await self._client.story(story).finish_claim(operation_id, owner, generation, result or None)
-        return encode_json(_convert_status(status))
+    async def finish_claim(
+        self, story: str, operation_id: str, owner: str, generation: int, result: str = "", kind: str = ""
+    ) -> str:
+        """Store the one result of a won claim, which is never won again. Fails with LEASE_LOST after a takeover.
 
-    async def list_claims(self, story: str, operation_ids: list[str] | None = None, after: str = "") -> str:
-        """Tell which claims are free, held, expired or finished: those with `operation_ids`, or else all of the story.
-
-        If `truncated` is true, call again with `after` set to the last `operation_id`.
+        With `kind`, the result is also stored as an event of that kind.
         """
         with convert_errors():
-            statuses = await self._client.story(story).list_claims(operation_ids and sorted(operation_ids))
-        remaining = [status for status in statuses if status.operation_id > after]
+            status = await self._client.story(story).finish_claim(
+                operation_id, owner, generation, result or None, kind=kind or None
+            )
+        return encode_json(_convert_status(status))
+
+    async def list_claims(
+        self,
+        story: str,
+        operation_ids: list[str] | None = None,
+        after: str = "",
+        states: list[str] | None = None,
+        limit: int | None = None,
+    ) -> str:
+        """Tell which claims are free, held, expired or finished: those with `operation_ids`, or else all of the story.
+
+        `states` selects among them. If `truncated` is true, call again with `after` set to the last `operation_id`.
+        """
+        with convert_errors():
+            # A reply holds fewer claims than the maximum, and one more than `limit` shows whether others follow.
+            read_limit = _MAX_LISTED_COUNT if limit is None else min(limit + (limit > 0), _MAX_LISTED_COUNT)
+            statuses = await self._client.story(story).list_claims(
+                operation_ids and sorted(operation_ids), states=states, limit=read_limit, after=after
+            )
         claims: list[dict[str, Any]] = []
         size_bytes = 0
-        for fields in map(_convert_status, remaining):
+        for fields in map(_convert_status, statuses[:limit]):
             size_bytes += len(encode_json(fields).encode()) + 1
             if size_bytes > MAX_REPLY_BYTES:
                 break
             claims.append(fields)
-        return encode_json({"truncated": len(claims) < len(remaining), "claims": claims})
+        is_truncated = len(claims) < len(statuses)
+        return encode_json(
+            {
+                "truncated": is_truncated,
+                "complete": statuses.complete and not is_truncated,
+                "complete_through": format_timestamp(statuses.complete_through),
+                "claims": claims,
+            }
+        )

@@ -1,6 +1,9 @@
 """Claims, which decide who does a piece of work, and their calls in the blocking client."""
 
-from collections.abc import Iterable
+import contextlib
+import threading
+import time
+from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, Generic, Literal, TypeAlias, TypeVar
 
@@ -15,13 +18,16 @@ from ._arguments import (
     convert_text_list,
     convert_time,
 )
-from .errors import InvalidArgumentError
+from .errors import InvalidArgumentError, LeaseLostError, OverloadedError, StorylogError, UnavailableError
 
-ClaimFields: TypeAlias = tuple[int | None, str | None, list[str], str, bytes | None, int]
+ClaimFields: TypeAlias = tuple[int | None, str | None, list[str], str, bytes | None, int, list[str], str, int]
 HolderFields: TypeAlias = tuple[str, str, int, int | None]
-UpdateFields: TypeAlias = tuple[int, int | None, bytes | None, int]
+UpdateFields: TypeAlias = tuple[int, int | None, bytes | None, int, str | None]
+ListFields: TypeAlias = tuple[list[str], int | None, str, int]
+ClaimState: TypeAlias = Literal["free", "held", "expired", "finished"]
 
 RENEW, RELEASE, FINISH = 1, 2, 3  # The values of the C++ ClaimAction.
+POLL_INTERVAL_SECONDS = 0.1
 
 _Story = TypeVar("_Story")
 _Claim = TypeVar("_Claim", bound="BaseClaim[Any]")
@@ -32,7 +38,7 @@ class ClaimStatus:
     """The state of a claim. The fields that describe the winning call are None while it is free."""
 
     operation_id: str
-    state: Literal["free", "held", "expired", "finished"]
+    state: ClaimState
     """The next `claim` call wins a free or expired claim."""
     owner: str | None
     generation: int
@@ -40,12 +46,27 @@ class ClaimStatus:
     timestamp: int | None
     """Of the winning call's event."""
     expires_at: int | None
+    """A lower bound, because a lease pauses while it cannot be renewed."""
     run_id: str | None
     payload: bytes | None
     result: bytes | None
     complete: bool
-    """False if a lost range of the story may hide a later change or the payload, or if the outcome of a take with
-    `unchanged_since` is pending or can no longer be read."""
+    """False if a lost range of the story may hide a later change, if the payload or result cannot be read, or if a take
+    with `unchanged_since` is pending."""
+
+
+class ClaimList(list[ClaimStatus]):
+    """The result of `list_claims`."""
+
+    complete: bool
+    """False if a claim may be missing or a status is incomplete, or if more claims than `limit` match."""
+    complete_through: int
+    """The list reflects every claim call before this time."""
+
+    def __init__(self, statuses: Iterable[ClaimStatus], complete: bool, complete_through: int) -> None:
+        super().__init__(statuses)
+        self.complete = complete
+        self.complete_through = complete_through
 
 
 @dataclass(frozen=True)
@@ -54,6 +75,8 @@ class BaseClaim(ClaimStatus, Generic[_Story]):
     """True for at most one call per generation, even among calls with the same owner."""
     stale: bool
     """The call lost only because of `unchanged_since`, and the claim can still be won."""
+    pool_full: bool = False
+    """The call lost only because its pool has no free slot."""
 
     def __bool__(self) -> bool:
         return self.won
@@ -74,6 +97,12 @@ class BaseClaim(ClaimStatus, Generic[_Story]):
         story, owner = vars(self)["_caller"]
         return story, (self.operation_id, owner, self.generation, self.timestamp)
 
+    def _get_holding_caller(self) -> tuple[_Story, HolderFields]:
+        story, holder = self._get_caller()
+        if holder[1] != self.owner:
+            raise LeaseLostError(f"{holder[1]!r} has not won claim {self.operation_id!r}")
+        return story, holder
+
 
 class Claim(BaseClaim["StoryClaims"]):
     """The result of a claim. Its truth value is `won`. Its methods raise LeaseLostError unless the caller holds it."""
@@ -88,10 +117,23 @@ class Claim(BaseClaim["StoryClaims"]):
         story, holder = self._get_caller()
         return story._update_claim(holder, convert_update(RELEASE, timeout))
 
-    def finish(self, result: object = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
-        """Store `result`, encoded like a payload. The claim is never won again."""
+    def finish(
+        self, result: object = None, *, kind: str | None = None, timeout: Duration = DEFAULT_TIMEOUT_SECONDS
+    ) -> ClaimStatus:
+        """Store `result`, encoded like a payload. The claim is never won again.
+
+        With `kind`, the result is atomically also stored as an event of that kind, with the claim's run id.
+        """
         story, holder = self._get_caller()
-        return story._update_claim(holder, convert_update(FINISH, timeout, result=result))
+        return story._update_claim(holder, convert_update(FINISH, timeout, result=result, kind=kind))
+
+    def keep_alive(self, on_lost: Callable[[], object] | None = None) -> contextlib.AbstractContextManager[None]:
+        """Renew the lease during a `with` block, also through outages, until the claim is released or finished.
+
+        If the lease is lost, `on_lost` is called once, on another thread. Without it, leaving the block raises.
+        """
+        story, holder = self._get_holding_caller()
+        return story._keep_alive(holder, on_lost)
 
 
 def _convert_payload(payload: object) -> bytes | None:
@@ -102,6 +144,9 @@ def convert_claim(
     lease: Duration | None,
     unchanged_since: Time | None,
     kinds: str | Iterable[str] | None,
+    run_ids: str | Iterable[str] | None,
+    pool: str | None,
+    limit: int | None,
     run_id: str | None,
     payload: object,
     timeout: Duration,
@@ -113,25 +158,44 @@ def convert_claim(
         "" if run_id is None else run_id,
         _convert_payload(payload),
         convert_duration("timeout", timeout),
+        convert_text_list(run_ids),
+        "" if pool is None else pool,
+        0 if limit is None else _validate_count("limit", limit, minimum=1),
     )
 
 
 def convert_update(
-    action: int, timeout: Duration, lease: Duration | None = None, result: object = None
+    action: int, timeout: Duration, lease: Duration | None = None, result: object = None, kind: str | None = None
 ) -> UpdateFields:
     lease_ns = convert_optional_duration("lease", lease)
-    return action, lease_ns, _convert_payload(result), convert_duration("timeout", timeout)
+    return action, lease_ns, _convert_payload(result), convert_duration("timeout", timeout), kind
+
+
+def convert_listing(states: str | Iterable[str] | None, limit: int | None, after: str, timeout: Duration) -> ListFields:
+    valid_limit = None if limit is None else _validate_count("limit", limit, minimum=1)
+    return convert_text_list(states), valid_limit, after, convert_duration("timeout", timeout)
+
+
+def _validate_count(name: str, count: int, minimum: int) -> int:
+    if not minimum <= count < 1 << 64:
+        raise InvalidArgumentError(f"{name}={count} is not between {minimum} and 2**64 - 1")
+    return count
 
 
 def validate_holder(holder: HolderFields) -> HolderFields:
     _operation_id, _owner, generation, _timestamp = holder
-    if not 0 <= generation < 1 << 64:
-        raise InvalidArgumentError(f"generation={generation} is not between 0 and 2**64 - 1")
+    _validate_count("generation", generation, minimum=0)
     return holder
 
 
 def convert_ids(operation_ids: str | Iterable[str] | None) -> list[str] | None:
     return None if operation_ids is None else convert_text_list(operation_ids)
+
+
+def select_claimable(statuses: ClaimList) -> list[ClaimStatus] | None:
+    """Return the free and expired claims, or None if all unfinished ones are held."""
+    claimable = [status for status in statuses if status.state in ("free", "expired")]
+    return None if not claimable and any(status.state == "held" for status in statuses) else claimable
 
 
 class StoryClaims:
@@ -147,6 +211,9 @@ class StoryClaims:
         lease: Duration | None = None,
         unchanged_since: Time | None = None,
         kinds: str | Iterable[str] | None = None,
+        run_ids: str | Iterable[str] | None = None,
+        pool: str | None = None,
+        limit: int | None = None,
         run_id: str | None = None,
         payload: object = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
@@ -154,9 +221,10 @@ class StoryClaims:
         """Win the claim if it is free or its lease has expired. Of concurrent calls, one wins.
 
         Without `lease`, the claim never expires. With `unchanged_since`, the call wins only if the story has no event
-        of `kinds` (by default, of any kind) from that time up to the claim's own event.
+        of `kinds` and `run_ids` from that time up to the claim's own event. With `pool`, it wins only if fewer than
+        `limit` other claims of that pool are held.
         """
-        fields = convert_claim(lease, unchanged_since, kinds, run_id, payload, timeout)
+        fields = convert_claim(lease, unchanged_since, kinds, run_ids, pool, limit, run_id, payload, timeout)
         return Claim(*_native.claim(self._story, operation_id, owner, fields))._bind_caller(self, owner)
 
     def renew_claim(
@@ -184,19 +252,69 @@ class StoryClaims:
         generation: int,
         result: object = None,
         *,
+        kind: str | None = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> ClaimStatus:
         """Like `Claim.finish`, for a claim that any process has won."""
         return self._update_claim(
-            (operation_id, owner, generation, None), convert_update(FINISH, timeout, result=result)
+            (operation_id, owner, generation, None), convert_update(FINISH, timeout, result=result, kind=kind)
         )
 
+    def keep_alive(
+        self, operation_id: str, owner: str, generation: int, on_lost: Callable[[], object] | None = None
+    ) -> contextlib.AbstractContextManager[None]:
+        """Like `Claim.keep_alive`, for a claim that any process has won."""
+        return self._keep_alive((operation_id, owner, generation, None), on_lost)
+
     def list_claims(
-        self, operation_ids: str | Iterable[str] | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS
-    ) -> list[ClaimStatus]:
-        """Look up the claims with `operation_ids`, in that order. Without them, scan the story for all claims."""
-        return _native.list_claims(self._story, convert_ids(operation_ids), convert_duration("timeout", timeout))
+        self,
+        operation_ids: str | Iterable[str] | None = None,
+        *,
+        states: str | Iterable[str] | None = None,
+        limit: int | None = None,
+        after: str = "",
+        timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
+    ) -> ClaimList:
+        """Look up the claims with `operation_ids`, in that order. Without them, list all claims by id.
+
+        Only the first `limit` claims are returned that are in one of `states` and have an id above `after`.
+        """
+        fields = convert_listing(states, limit, after, timeout)
+        return _native.list_claims(self._story, convert_ids(operation_ids), fields)
+
+    def wait_for_claimable(self, operation_ids: str | Iterable[str]) -> list[ClaimStatus]:
+        """Wait, also through outages, until some of these claims are free or expired, and return those.
+
+        The result is empty once all are finished.
+        """
+        claim_ids = convert_ids(operation_ids)
+        while True:
+            with contextlib.suppress(UnavailableError, OverloadedError):
+                if (claimable := select_claimable(self.list_claims(claim_ids))) is not None:
+                    return claimable
+            time.sleep(POLL_INTERVAL_SECONDS)
 
     def _update_claim(self, holder: HolderFields, fields: UpdateFields) -> ClaimStatus:
-        *status, _won, _stale = _native.update_claim(self._story, validate_holder(holder), fields)
+        *status, _won, _stale, _pool_full = _native.update_claim(self._story, validate_holder(holder), fields)
         return ClaimStatus(*status)
+
+    @contextlib.contextmanager
+    def _keep_alive(self, holder: HolderFields, on_lost: Callable[[], object] | None) -> Iterator[None]:
+        def watch_renewals(callback: Callable[[], object]) -> None:
+            try:
+                renewals.wait()
+            except StorylogError:
+                callback()
+
+        renewals = _native.KeepAlive(self._story, validate_holder(holder))
+        watcher = threading.Thread(target=watch_renewals, args=(on_lost,), name="storylog-keep-alive", daemon=True)
+        try:
+            if on_lost is not None:
+                watcher.start()
+            yield
+        finally:
+            renewals.stop()
+            if watcher.is_alive():
+                watcher.join()
+        if on_lost is None:
+            renewals.wait()

@@ -47,6 +47,7 @@ struct ErasedRequest {
   // `complete` passes the attempt's result to the callback.
   using AttemptHandler = std::function<void(const Result<const Rejection*>&, const Task& complete)>;
 
+  ErasedRequest() = default;
   template <typename Request, typename Reply = typename Request::Reply>
   ErasedRequest(RpcClient& rpc_client, Request request, Callback<Reply> callback)
       : is_forwardable(requires { request.allows_forwarding; }) {
@@ -56,18 +57,24 @@ struct ErasedRequest {
                        const Address& address, Duration timeout, [[maybe_unused]] bool is_forwarded,
                        AttemptHandler handler) mutable {
       if constexpr (requires { request.allows_forwarding; }) request.allows_forwarding = is_forwarded;
-      rpc_client.call(address, request, timeout, [shared_callback, handler = std::move(handler)](Result<Reply> reply) {
-        const Task complete = [&] { (*shared_callback)(std::move(reply)); };
-        if (!reply) return handler(reply.error(), complete);
-        if constexpr (requires { reply->rejection; }) {
-          if (reply->rejection) return handler(&*reply->rejection, complete);
-        }
-        handler(nullptr, complete);
-      });
+      send_request(rpc_client, address, request, timeout, shared_callback, std::move(handler));
     };
   }
 
-  bool is_forwardable;  // A partition's other keepers pass it to a leader that the caller cannot reach.
+  template <typename Request, typename Reply = typename Request::Reply>
+  static void send_request(RpcClient& rpc_client, const Address& address, const Request& request, Duration timeout,
+                           const std::shared_ptr<Callback<Reply>>& callback, AttemptHandler handler) {
+    rpc_client.call(address, request, timeout, [callback, handler = std::move(handler)](Result<Reply> reply) {
+      const Task complete = [&] { (*callback)(std::move(reply)); };
+      if (!reply) return handler(reply.error(), complete);
+      if constexpr (requires { reply->rejection; }) {
+        if (reply->rejection) return handler(&*reply->rejection, complete);
+      }
+      handler(nullptr, complete);
+    });
+  }
+
+  bool is_forwardable = false;  // A partition's other keepers pass it to a leader that the caller cannot reach.
   std::function<void(const Address&, Duration, bool is_forwarded, AttemptHandler)> send_attempt;
   std::function<void(Error)> report_error;
 };

@@ -1,4 +1,5 @@
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
+#include "client/claims/claim_listing.h"
 #include "http/routes.h"
 #include "http/write_guard.h"
 #include "json/claim_json.h"
@@ -27,8 +28,8 @@ class ClaimHandler final : public RequestHandler {
 
   void finish_body() override {
     ResponseWriter& response = call_.response;
-    const Result<void> decoded =
-        decode_claim_request(remove_byte_order_mark(body_), request_.action, request_.holder, request_.options);
+    const Result<void> decoded = decode_claim_request(remove_byte_order_mark(body_), request_.action, request_.holder,
+                                                      request_.options, request_.result_kind);
     if (!decoded) return response.send_error(decoded.error());
     const bool is_take = request_.action == ClaimAction::kTake;
     operation_.emplace(call_.get_session(), std::move(request_), [&response, is_take](const ClaimResult& claim) {
@@ -42,18 +43,20 @@ class ClaimHandler final : public RequestHandler {
   Call& call_;
   ClaimRequest request_;
   std::string body_;
-  std::optional<ClaimOperation> operation_;
+  std::optional<ClaimCall> operation_;
 };
 
 class ClaimListHandler final : public RequestHandler {
  public:
-  ClaimListHandler(Call& call, std::optional<std::vector<std::string>> operation_ids, Duration timeout)
-      : listing_(call.get_session(), call.source, std::move(operation_ids), timeout,
+  ClaimListHandler(Call& call, std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options)
+      : listing_(call.get_session(), call.source, std::move(operation_ids), std::move(options),
                  [&response = call.response](const ClaimListResult& statuses) {
                    if (!statuses) return response.send_error(statuses.error());
                    json::array claims;
                    for (const ClaimStatus& status : *statuses) claims.push_back(encode_claim_status(status));
-                   response.send_json(Status::kOk, {{"items", std::move(claims)}});
+                   json::object reply = encode_claim_list_verdict(*statuses);
+                   reply["items"] = std::move(claims);
+                   response.send_json(Status::kOk, reply);
                  }) {}
 
  private:
@@ -69,12 +72,16 @@ RouteResult start_claim(ClaimAction action, Call& call) {
 }
 
 RouteResult start_listing(Call& call) {
-  Duration timeout = kDefaultTimeout;
-  call.query.read_value("timeout", timeout);
+  ClaimListOptions options;
+  call.query.read_value("limit", options.limit);
+  call.query.read_value("after", options.after);
+  call.query.read_value("timeout", options.timeout);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
+  if (auto parsed = assign_result(parse_claim_states(call.query.list_values("state")), options.states); !parsed)
+    return parsed.error();
   std::optional operation_ids = call.query.list_values("operation_id");
   if (operation_ids->empty()) operation_ids.reset();
-  return std::make_unique<ClaimListHandler>(call, std::move(operation_ids), timeout);
+  return std::make_unique<ClaimListHandler>(call, std::move(operation_ids), std::move(options));
 }
 
 Route make_action_route(std::string_view path, ClaimAction action) {
@@ -88,7 +95,10 @@ std::vector<Route> list_claim_routes() {
           make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims/renew", ClaimAction::kRenew),
           make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims/release", ClaimAction::kRelease),
           make_action_route("/v1/chronicles/{chronicle}/stories/{story}/claims/finish", ClaimAction::kFinish),
-          {"GET", "/v1/chronicles/{chronicle}/stories/{story}/claims", {"operation_id", "timeout"}, start_listing}};
+          {"GET",
+           "/v1/chronicles/{chronicle}/stories/{story}/claims",
+           {"operation_id", "state", "limit", "after", "timeout"},
+           start_listing}};
 }
 
 }  // namespace storylog::http

@@ -96,7 +96,7 @@ def test_block_that_is_zeroed_below_the_page_cache_is_restored_within_the_grace_
 def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
     cluster = start_cluster(settings=SHORT_GRACE)
     holder = (STORY, "launch", "--owner=first", "--generation=1")
-    cluster.run_client_command("claim", STORY, "launch", "--owner=first", "--lease=1h")
+    cluster.run_client_command("claim", STORY, "launch", "--owner=first", "--lease=1h", "--payload=text")
     for _ in range(20):
         cluster.run_client_command("claims", "renew", *holder)
     archive_event(cluster, "lost")

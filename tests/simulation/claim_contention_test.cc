@@ -14,7 +14,7 @@ struct ClaimContentionTest : testing::WithParamInterface<uint64_t>, ClaimTest {
   struct Agent {
     Session& session;
     std::optional<ClaimHolder> holder;
-    std::unique_ptr<ClaimOperation> operation;
+    std::unique_ptr<ClaimCall> operation;
     size_t remaining_call_count = 0;
   };
 
@@ -27,7 +27,7 @@ struct ClaimContentionTest : testing::WithParamInterface<uint64_t>, ClaimTest {
       request.holder = *agent.holder;
       request.action = ClaimAction::kRenew;
     }
-    agent.operation = std::make_unique<ClaimOperation>(agent.session, request, [this, &agent](ClaimResult result) {
+    agent.operation = std::make_unique<ClaimCall>(agent.session, request, [this, &agent](ClaimResult result) {
       if (result && result->won) {
         agent.holder = {claim_id, result->owner, result->generation};
       } else if (!result && result.error().code == ErrorCode::kLeaseLost) {

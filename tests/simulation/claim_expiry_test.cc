@@ -1,4 +1,5 @@
 // Claims whose events expire.
+#include "schema/keeper_control_messages.h"
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -13,25 +14,6 @@ struct ClaimExpiryTest : ClaimTest {
     renew_claim(renewal_count - 1, interval);
     simulator.run_for(interval);
     return update_claim(first, ClaimAction::kRenew)->expires_at.value() - lease;
-  }
-
-  // Stores a take, many renewals, and another after `pause`, without the checkpoint that release 0.4.0 would add.
-  // Returns the end of the lease.
-  Timestamp hold_claim_as_release_030(Duration lease, Duration pause) {
-    client::ClaimStep step{.claim_id = claim_id, .owner = "first", .lease = lease};
-    const auto append_step = [&] {
-      step.timestamp = append_event({.payload = client::encode_step(step, "0"),
-                                     .kind = "claim",
-                                     .operation_id = client::format_step_id(claim_id, step.number)});
-      step.number = step.compute_next_number();
-    };
-    append_step();
-    step.take_timestamp = step.timestamp;
-    step.action = ClaimAction::kRenew;
-    while (client::compute_max_anchor_time(step.number) > step.timestamp) append_step();
-    simulator.run_for(pause);
-    append_step();
-    return step.timestamp + lease;
   }
 
   // Appends through the session `first`, and runs `inject_fault` during the call.
@@ -109,7 +91,6 @@ TEST_F(ClaimExpiryTest, GenerationRisesInARecreatedStory) {
 
 TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry) {
   call_coordinator(CreateStoryRequest{kStory, {.retention = 2s}});
-  size_t finish_count = 0;
   constexpr size_t kRoundCount = 30;
   Duration take_duration{};
   for (size_t round = 0; round < kRoundCount; ++round) {
@@ -126,9 +107,7 @@ TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry) {
     if (round == 0) take_duration = simulator.get_time() - start_time;
     const bool is_finished = finish && *finish;
     ASSERT_NE(take->won, is_finished) << "round=" << round;
-    finish_count += is_finished ? 1 : 0;
   }
-  EXPECT_GT(finish_count, 0);
 }
 
 TEST_F(ClaimExpiryTest, LeaseOfALongClaimHoldsAfterEveryPause) {
@@ -152,8 +131,8 @@ TEST_F(ClaimExpiryTest, ReportedLeaseHoldsWhereverItsCallEnds) {
     hold_claim(1s, 80, 1ms);
     simulator.run_for(kRetention - 2s);
     {
-      const ClaimOperation operation(second, {kStory, {claim_id, "second"}, ClaimAction::kTake, {.lease = 10s}},
-                                     [&](const ClaimResult&) { has_returned = true; });
+      const ClaimCall operation(second, {kStory, {claim_id, "second"}, ClaimAction::kTake, {.lease = 10s}},
+                                [&](const ClaimResult&) { has_returned = true; });
       simulator.run_for(duration);
     }
     duration = has_returned ? duration * 3 / 4 : duration * 9 / 8;
@@ -211,7 +190,7 @@ TEST_F(ClaimExpiryTest, LayoutFromBeforeAShorterRetentionAdmitsNoLease) {
     simulator.get_network().cut_link("agent-0", "coordinator-0");
     const ClaimResult result = take_claim(first, "first", {.lease = 10min});
     ASSERT_FALSE(result) << "shard_count=" << shard_count;
-    EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+    EXPECT_EQ(result.error().code, ErrorCode::kInvalidArgument);
     simulator.get_network().heal_all();
     EXPECT_EQ(get_status().state, ClaimState::kFree);
   }
@@ -231,8 +210,8 @@ TEST_F(ClaimExpiryTest, ShorterRetentionThatWasNeverStoredRefusesNoLease) {
   const StoryLayout layout = call_coordinator(DescribeStoryRequest{kStory}).layout;
   const ShardDescriptor& shard = layout.shards.at(0);
   bool is_lowered = false;
-  second.call_leader(shard.partition, LowerMinRetentionRequest{shard.partition, shard.id, 3s, layout.change_count + 1},
-                     10s, [&](const Result<ControlReply>& reply) { is_lowered = reply && !reply->rejection; });
+  second.call_leader(shard.partition, LowerMinRetentionRequest{shard.partition, shard.id, 3s}, 10s,
+                     [&](const Result<ControlReply>& reply) { is_lowered = reply && !reply->rejection; });
   ASSERT_TRUE(simulator.run_until([&] { return is_lowered; }));
   const ClaimResult result = take_claim(first, "first", {.lease = 10s});
   ASSERT_TRUE(result) << result.error().message;
@@ -250,52 +229,6 @@ TEST_F(ClaimExpiryTest, EventThatReusesTheIdOfAnExpiredFirstStepDoesNotAffectThe
     EXPECT_EQ(loser->owner, "first");
     EXPECT_TRUE(update_claim(start_session(), ClaimAction::kFinish));
   }
-}
-
-TEST_F(ClaimExpiryTest, ContinuesALongClaimOfRelease030) {
-  client::ClaimStep step{.claim_id = claim_id};
-  step.take_timestamp = step.timestamp = append_event(
-      {.payload = R"({"owner":"first","nonce":"0","lease":"5s"})", .kind = "claim", .operation_id = claim_id});
-  const std::string payload = fmt::format(R"({{"owner":"first","nonce":"0","id":"{}","action":"renew","generation":1,)"
-                                          R"("take_step":"0","taken_at":"{}","lease":"5s"}})",
-                                          claim_id, format_timestamp(step.take_timestamp));
-  for (size_t count = 0; count < 60; ++count) {
-    simulator.run_for(1s);
-    step.number = step.compute_next_number();
-    step.timestamp = append_event(
-        {.payload = payload, .kind = "claim", .operation_id = client::format_step_id(claim_id, step.number)});
-    ASSERT_EQ(get_status().expires_at, step.timestamp + 5s) << "count=" << count;
-  }
-  simulator.run_for(kRetention - 2s);
-  ASSERT_TRUE(update_claim(start_session(), ClaimAction::kFinish, {.payload = "1"}));
-  EXPECT_EQ(get_status().result, "1");
-}
-
-// The next two tests show that the upgrade checklist's step is necessary and sufficient.
-// See journal/bugs/upgraded-claim-two-owners.md.
-TEST_F(ClaimExpiryTest, LeaseOfRelease030EndsEarlyUnlessExpiryIsSuspended) {
-  const Timestamp expires_at = hold_claim_as_release_030(kRetention - 1s, kRetention - 3s);
-  simulator.run_for(kRetention / 2);
-  const Claim claim = *take_claim(start_session(), "second");
-  EXPECT_TRUE(claim.won);
-  EXPECT_LT(claim.timestamp, expires_at);
-}
-
-TEST_F(ClaimExpiryTest, LeaseOfRelease030HoldsIfExpiryIsSuspendedForOneLease) {
-  const auto expect_held_until = [this](Timestamp end) {
-    for (; append_event({}) < end - 500ms; simulator.run_for(500ms))
-      ASSERT_EQ(take_claim(start_session(), "second")->owner, "first");
-  };
-  wait_for_expiry(append_event({}));
-  const Timestamp expires_at = hold_claim_as_release_030(kRetention - 1s, kRetention - 3s);
-  set_retention(0s);
-  expect_held_until(expires_at);
-  const ClaimResult renewed = update_claim(first, ClaimAction::kRenew);
-  ASSERT_TRUE(renewed) << renewed.error().message;
-  simulator.run_for(500ms);
-  set_retention(kRetention);
-  expect_held_until(renewed->expires_at.value());
-  EXPECT_TRUE(update_claim(start_session(), ClaimAction::kFinish));
 }
 
 TEST_F(ClaimExpiryTest, NewClientRetriesItsFirstAppendAfterALostReply) {

@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
+#include "client/claims/claim_listing.h"
+#include "client/write/story_writer.h"
 #include "schema/admin_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
@@ -32,7 +34,7 @@ struct ClaimTest : testing::Test {
   ClaimResult run_operation(
       Session& session, const ClaimRequest& request, const Task& during_call = [] {}) {
     std::optional<ClaimResult> result;
-    const ClaimOperation operation(session, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    const ClaimCall operation(session, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
     during_call();
     EXPECT_TRUE(simulator.run_until([&] { return result.has_value(); }));
     return result.value();
@@ -63,12 +65,27 @@ struct ClaimTest : testing::Test {
     return result.value()->timestamp;
   }
 
-  ClaimListResult list_claims(std::optional<std::vector<std::string>> claim_ids) {
+  ClaimListResult list_claims(std::optional<std::vector<std::string>> claim_ids, const ClaimListOptions& options = {}) {
     std::optional<ClaimListResult> statuses;
-    const ClaimListing listing(start_session(), kStory, std::move(claim_ids), 10s,
+    const ClaimListing listing(start_session(), kStory, std::move(claim_ids), options,
                                [&](ClaimListResult listed) { statuses = std::move(listed); });
     simulator.run_until([&] { return statuses.has_value(); });
     return statuses.value();
+  }
+
+  // Includes the provisional events. They stay valid until the test ends.
+  std::vector<Event> replay_events(ReplayOptions options) {
+    options.wait = 0ms;
+    RangeReader reader(second, std::vector<std::string>{kStory}, std::move(options));
+    std::vector<Event> events;
+    do {
+      std::optional<Result<EventBatch>> batch;
+      reader.read_batch([&](Result<EventBatch> result) { batch = std::move(result); });
+      simulator.run_until([&] { return batch.has_value(); });
+      batches.push_back(*batch.value());
+      events.insert(events.end(), batches.back().events.begin(), batches.back().events.end());
+    } while (!batches.back().verdict);
+    return events;
   }
 
   ClaimStatus get_status() { return list_claims(std::vector{claim_id})->at(0); }
@@ -96,6 +113,7 @@ struct ClaimTest : testing::Test {
   const Scenario scenario = make_claim_scenario();
   WorkloadState workload;
   SimulatedCluster cluster{simulator, scenario, workload};
+  std::vector<EventBatch> batches;
   std::deque<Session> sessions;
   Session& first = start_session();
   Session& second = start_session();

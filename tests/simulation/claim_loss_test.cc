@@ -1,5 +1,4 @@
 // Claims whose steps are lost with the keepers' logs or the mergers' files.
-#include "client/read/shared_read_state.h"
 #include "schema/merger_messages.h"
 #include "simulation/claim_fixture.h"
 #include "simulation/harness/cluster_operator.h"
@@ -15,7 +14,7 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
   void SetUp() override {
     call_coordinator(CreateStoryRequest{kStory, {.retention = 1h}});
     call_coordinator(ReshardStoryRequest{kStory, GetParam()});
-    ASSERT_TRUE(take_claim(first, "first", {.lease = 1s})->won);
+    ASSERT_TRUE(take_claim(first, "first", {.lease = 1s, .payload = "configuration"})->won);
     simulator.run_for(10s);
   }
 
@@ -57,6 +56,13 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
     return reply.value();
   }
 
+  // A loss starts the surviving lease again.
+  void take_over_claim(Session& session) {
+    ASSERT_FALSE(take_claim(session, "second")->won);
+    simulator.run_for(1200ms);
+    ASSERT_TRUE(take_claim(session, "second")->won);
+  }
+
   void expect_take_to_lose(ClaimState expected_state) {
     const ClaimResult take = take_claim(start_session(), "second", {.timeout = 1min});
     ASSERT_TRUE(take) << take.error().message;
@@ -71,7 +77,7 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
 TEST_P(ClaimLossTest, OwnerWithLostRenewalsDoesNotEvictTheNewOwner) {
   renew_claim(2, 0ms);
   lose_all_logs();
-  ASSERT_TRUE(take_claim(second, "second")->won);
+  take_over_claim(second);
   reconnect_owner();
   EXPECT_EQ(update_claim(first, ClaimAction::kFinish).error().code, ErrorCode::kLeaseLost);
   EXPECT_EQ(get_status().owner, "second");
@@ -224,26 +230,16 @@ TEST_P(ClaimLossTest, OwnerFinishesAfterALoss) {
   EXPECT_TRUE(finish) << finish.error().message;
 }
 
-TEST_P(ClaimLossTest, CallThatWasRefusedOnceNoticesAnotherLoss) {
+TEST_P(ClaimLossTest, PausedCallNoticesAnotherLoss) {
   lose_all_logs();
   reconnect_owner();
   auto& process = dynamic_cast<SimulatedProcess&>(first.get_runtime());
-  const auto get_cached_number = [&] {
-    return first.get_read_state().claims.find_view(kStory, claim_id)->newest.value().number;
-  };
   const ClaimRequest request{kStory, {claim_id, "first", 1}, ClaimAction::kFinish, {.timeout = 5min}};
   const ClaimResult finish = run_operation(first, request, [&] {
-    // The step is sent at once, and refused because of the first loss.
-    simulator.run_for(50us);
     process.pause();
-    simulator.run_for(100ms);
     for (int count = 0; count < 2; ++count) ASSERT_TRUE(update_claim(second, ClaimAction::kRenew));
-    process.resume();
-    // The search finds the renewals, which are then lost.
-    ASSERT_TRUE(simulator.run_until([&] { return get_cached_number() == 2; }));
-    process.pause();
     lose_all_logs();
-    ASSERT_TRUE(take_claim(start_session(), "second")->won);
+    take_over_claim(start_session());
     process.resume();
   });
   EXPECT_FALSE(finish);

@@ -1,6 +1,4 @@
 // Claims, leases and conditions on a simulated cluster.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -63,7 +61,7 @@ TEST_F(ClaimTest, FinishWithUnknownOutcomeCanBeRepeated) {
   EXPECT_EQ(update_claim(first, ClaimAction::kFinish, {.payload = "2"}).error().code, ErrorCode::kLeaseLost);
 }
 
-TEST_F(ClaimTest, FindsTheNewestOfManyStepsInAFewLookups) {
+TEST_F(ClaimTest, LoserLearnsTheStateOfALongClaimQuickly) {
   ASSERT_TRUE(take_claim(first, "first", {.lease = kRetention - 1s, .payload = "configuration"})->won);
   const Timestamp start_time = simulator.get_time();
   renew_claim(1000, 0ms);
@@ -203,7 +201,7 @@ struct PendingClaimTest : ClaimTest {
     view_time = append_event({});
     EXPECT_TRUE(run_operation(second, {kStory, {"other", "second"}})->won);
     const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 1min};
-    const ClaimOperation operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
+    const ClaimCall operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
     simulator.run_for(1s);
   }
 
@@ -220,7 +218,8 @@ TEST_F(PendingClaimTest, ListingReportsThePreviousStateAsIncomplete) {
     EXPECT_EQ(status.generation, 0);
     EXPECT_FALSE(status.complete);
   }
-  simulator.run_for(25s);  // The range now closes within the listing's timeout.
+  EXPECT_FALSE(statuses->complete);
+  simulator.run_for(30s);  // The range is now closed.
   const ClaimStatus status = get_status();
   EXPECT_EQ(status.owner, "first");
   EXPECT_TRUE(status.complete);
@@ -244,7 +243,7 @@ TEST_F(PendingClaimTest, TakeFailsAtItsTimeout) {
   const Timestamp start_time = simulator.get_time();
   const ClaimResult result = take_claim(second, "second", {.timeout = 10s});
   ASSERT_FALSE(result);
-  EXPECT_THAT(result.error().message, testing::HasSubstr("after timeout=10s"));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("whose range closes at"));
   EXPECT_GE(simulator.get_time() - start_time, 9900ms);
   EXPECT_LE(simulator.get_time() - start_time, 10100ms);
 }
@@ -267,7 +266,7 @@ struct AbandonedClaimTest : ClaimTest {
     const Timestamp view_time = append_event({}) - 6s;
     {
       const ClaimOptions options{.unchanged_since = view_time, .kinds = {"probe"}, .timeout = 15s};
-      const ClaimOperation operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
+      const ClaimCall operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [](auto) {});
       simulator.run_for(500ms);
       append_event({.kind = "probe", .timestamp = view_time});
     }
@@ -275,26 +274,13 @@ struct AbandonedClaimTest : ClaimTest {
   }
 };
 
-// See journal/bugs/conditional-claims.md.
-TEST_F(AbandonedClaimTest, KnownIssueStaleTakeBlocksOtherTakes) {
-  const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
-  const bool has_won = result && result->won;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_won), "has_won");
-}
-
-TEST_F(AbandonedClaimTest, ReleaseWithTheListedOwnerEndsTheBlock) {
+TEST_F(AbandonedClaimTest, StaleTakeBlocksNoOtherTake) {
   const ClaimStatus status = get_status();
-  ASSERT_FALSE(status.complete);
-  ASSERT_TRUE(run_operation(second, {kStory, {claim_id, status.owner, status.generation}, ClaimAction::kRelease}));
-  EXPECT_TRUE(take_claim(start_session(), "second", {.timeout = 1s})->won);
-}
-
-TEST_F(AbandonedClaimTest, TakeIsNotReportedAsTheOwner) {
+  EXPECT_EQ(status.state, ClaimState::kFree);
+  EXPECT_TRUE(status.complete);
   const ClaimResult result = take_claim(start_session(), "second", {.timeout = 1s});
-  ASSERT_FALSE(result) << "owner=" << result->owner;
-  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
-  EXPECT_FALSE(list_claims(std::nullopt)->at(0).complete);
-  EXPECT_TRUE(take_claim(start_session(), "second", {.timeout = 10s})->won);
+  ASSERT_TRUE(result) << result.error().message;
+  EXPECT_TRUE(result->won);
 }
 
 TEST_F(ClaimTest, StaleTakeLeavesAnExpiredLeaseToItsOwner) {
@@ -304,8 +290,8 @@ TEST_F(ClaimTest, StaleTakeLeavesAnExpiredLeaseToItsOwner) {
     const Timestamp view_time = append_event({}) + 1ns;
     std::optional<ClaimResult> result;
     const ClaimOptions options{.lease = 5s, .unchanged_since = view_time, .kinds = {"probe"}, .payload = "other"};
-    const ClaimOperation operation(start_session(), {kStory, {claim_id, "second"}, ClaimAction::kTake, options},
-                                   [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    const ClaimCall operation(start_session(), {kStory, {claim_id, "second"}, ClaimAction::kTake, options},
+                              [&](ClaimResult claim) { result.emplace(std::move(claim)); });
     simulator.run_for(500ms);
     append_event({.kind = "probe", .timestamp = view_time});
     if (is_abandoned) continue;
@@ -334,21 +320,17 @@ TEST_F(ClaimTest, LeaseOfAConditionalTakeStartsWhenItsRangeIsFinal) {
   EXPECT_GT(claim.expires_at, append_event({}) + 2s);
 }
 
-TEST_F(ClaimTest, ConditionalTakeReportsALeaseThatExpiredDuringTheCall) {
-  const ClaimOptions options{.lease = 1ns, .unchanged_since = append_event({}) + 1ns};
-  EXPECT_EQ(take_claim(first, "first", options)->state, ClaimState::kExpired);
-}
-
 TEST_F(ClaimTest, EventWithTheTimestampOfATakeCountsIfItIsOrderedBeforeIt) {
   call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}});
-  for (const auto& [probe_id, expected_state] : {std::pair("a", ClaimState::kFree), {"z", ClaimState::kHeld}}) {
+  for (const auto& [probe_id, should_win] : {std::pair("a", false), {"z", true}}) {
     claim_id = fmt::format("m{}", probe_id);
-    const Timestamp timestamp = append_event({});
-    const std::string payload = fmt::format(
-        R"({{"owner":"first","nonce":"0","unchanged_since":"{}","kinds":["probe"]}})", format_timestamp(timestamp));
-    append_event({.payload = payload, .kind = "claim", .operation_id = claim_id, .timestamp = timestamp});
-    append_event({.kind = "probe", .operation_id = probe_id, .timestamp = timestamp});
-    EXPECT_EQ(get_status().state, expected_state);
+    const ClaimOptions options{.unchanged_since = append_event({}), .kinds = {"probe"}};
+    const ClaimResult claim = run_operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [&] {
+      simulator.run_for(200ms);
+      const Timestamp timestamp = replay_events({.operation_ids = std::vector{claim_id}}).at(0).timestamp;
+      append_event({.kind = "probe", .operation_id = probe_id, .timestamp = timestamp});
+    });
+    EXPECT_EQ(claim->won, should_win);
   }
 }
 

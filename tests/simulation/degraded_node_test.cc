@@ -9,6 +9,7 @@
 #include "metadata/keys.h"
 #include "runtime/periodic_timer.h"
 #include "schema/admin_messages.h"
+#include "schema/keeper_control_messages.h"
 #include "simulation/freeze_meter.h"
 #include "simulation/harness/cluster_operator.h"
 

@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "client/claims/claim_step.h"
 #include "core/units.h"
 
 namespace storylog::simulation {
@@ -35,20 +34,19 @@ struct LeaseCheckerTest : testing::Test {
     EXPECT_THAT(check_leases(history, events), testing::Contains(testing::StartsWith(guarantee)));
   }
 
-  // Requires that the checker accepts exactly `count` more checkpoints with `number`, stamped from `timestamp` on.
-  void expect_checkpoint_limit(size_t count, client::StepNumber number, Timestamp timestamp) {
-    const auto add_checkpoint = [&] {
+  // Requires that the checker accepts exactly `count` events of `type`.
+  void expect_event_limit(size_t count, ClaimEventType type) {
+    const auto add_event = [&] {
       return events
-          .insert({.timestamp = timestamp + Duration(events.size()),
-                   .operation_id = client::format_step_id("", number),
-                   .content = {.kind = "claim", .checkpointed_claim = ""}})
+          .insert({.timestamp = Timestamp(std::chrono::minutes(events.size())),
+                   .content = {.kind = "claim", .claim_event_type = type}})
           .first;
     };
-    for (; count > 0; --count) add_checkpoint();
+    for (; count > 0; --count) add_event();
     EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
-    const auto extra_checkpoint = add_checkpoint();
-    expect_violation("checkpoints");
-    events.erase(extra_checkpoint);
+    const auto extra_event = add_event();
+    expect_violation("refused means absent");
+    events.erase(extra_event);
   }
 
   History history;
@@ -86,27 +84,23 @@ TEST_F(LeaseCheckerTest, DetectsOutdatedStatus) {
   expect_violation("lease: call");
 }
 
-TEST_F(LeaseCheckerTest, DetectsOneExtraStepOfALongClaim) {
-  for (size_t count = 0; count < 30; ++count) add_call(ClaimAction::kRenew, 2);
-  const auto add_step = [&] {
-    events.insert({.timestamp = Timestamp(std::chrono::minutes(events.size())), .content = {"claim"}});
-  };
-  for (size_t count = 0; count < history.leases.size(); ++count) add_step();
-  EXPECT_THAT(check_leases(history, events), testing::Not(testing::Contains(testing::StartsWith("refused"))));
-  add_step();
-  expect_violation("refused means absent");
+TEST_F(LeaseCheckerTest, DetectsOneExtraEvent) {
+  for (size_t count = 0; count < 30; ++count) add_call(ClaimAction::kRenew, 2).payload.reset();
+  for (LeaseCall& call : history.leases) call.return_time = call.call_time;
+  history.leases.back().superseded_count = 1;
+  expect_event_limit(0, ClaimEventType::kPendingTake);
+  expect_event_limit(31, ClaimEventType::kRenewal);
+  expect_event_limit(3, ClaimEventType::kTake);
 }
 
-TEST_F(LeaseCheckerTest, DetectsOneExtraCheckpoint) {
-  constexpr client::StepNumber kTimeNumber = client::StepNumber{1} << 30;
-  const Timestamp anchor_time = client::compute_max_anchor_time(kTimeNumber);
-  expect_checkpoint_limit(0, kTimeNumber, anchor_time - 1s);
-  history.leases[2].timeout = 250ms;
-  expect_checkpoint_limit(0, 2, anchor_time);
-  history.leases[1].unchanged_since = make_timestamp(16);
-  expect_checkpoint_limit(1, 2, anchor_time);
-  expect_checkpoint_limit(2, kTimeNumber, anchor_time - 1s);
-  expect_checkpoint_limit(history.leases.size(), kTimeNumber, anchor_time + 1s);
+TEST_F(LeaseCheckerTest, DetectsMissingAndRepeatedResultEvents) {
+  history.leases[2].result_kind = "result";
+  history.has_final_replay = true;
+  expect_violation("one result: the story has 0");
+  for (const int64_t time : {30, 31})
+    events.insert(
+        {.timestamp = make_timestamp(time), .content = {.kind = "result", .payload_hash = compute_hash64("2")}});
+  expect_violation("one result: the story has 2");
 }
 
 TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {

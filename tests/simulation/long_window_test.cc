@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
 #include "schema/quota_messages.h"
@@ -60,7 +60,7 @@ class LongWindowTest : public testing::Test {
 
   ClaimResult run_claim(const ClaimRequest& request) {
     std::optional<ClaimResult> result;
-    const ClaimOperation operation(session_, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    const ClaimCall operation(session_, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
     simulator_.run_until([&] { return result.has_value(); });
     return result.value();
   }

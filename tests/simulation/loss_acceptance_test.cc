@@ -2,9 +2,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
+#include "client/claims/claim_listing.h"
 #include "client/loss_operations.h"
 #include "client/read/range_reader.h"
+#include "client/write/story_writer.h"
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "schema/clock_messages.h"
@@ -45,7 +47,18 @@ class LossAcceptanceTest : public testing::Test {
     return names;
   }
 
-  // Each call has a new session, so the claims of a split story are spread over its shards.
+  // Claims use only the first shard, and the loss of an empty one is no loss.
+  void append_to_every_shard() {
+    std::list<StoryWriter> writers;  // Each sends to one shard.
+    int stored_count = 0;
+    for (int index = 0; index < 32; ++index) {
+      writers.emplace_back(session_, kStory, StoryWriterOptions())
+          .append_event({.operation_id = std::to_string(index) + "-event"},
+                        [&](const AppendResult& result) { stored_count += result ? 1 : 0; });
+    }
+    ASSERT_TRUE(simulator_.run_until([&] { return stored_count == 32; }));
+  }
+
   ClaimResult run_claim(const std::string& claim_id, const std::string& owner) {
     Session& session = claim_sessions_.emplace_back(
         simulator_.start_process(fmt::format("agent-{}", claim_sessions_.size())), cluster_.get_coordinators());
@@ -54,7 +67,7 @@ class LossAcceptanceTest : public testing::Test {
 
   ClaimResult run_operation(Session& session, const ClaimRequest& request) {
     std::optional<ClaimResult> result;
-    const ClaimOperation operation(session, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    const ClaimCall operation(session, request, [&](ClaimResult claim) { result.emplace(std::move(claim)); });
     simulator_.run_until([&] { return result.has_value(); });
     return result.value();
   }
@@ -114,6 +127,7 @@ TEST_F(LossAcceptanceTest, LaterLossOfEarlierClaimsIsNotAccepted) {
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
   const std::vector<ShardDescriptor> sources = list_shards();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  append_to_every_shard();
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
 
@@ -136,6 +150,7 @@ TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
   ASSERT_NO_FATAL_FAILURE(split_across_keepers());
   const std::vector<ShardDescriptor> sources = list_shards();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  append_to_every_shard();
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
   ASSERT_LT(simulator_.get_time() - reopened_at, 30s) << "the first lost range must still be open";
 
@@ -201,7 +216,7 @@ TEST_F(LossAcceptanceTest, LongClaimWhoseFinishSurvivesInsideALostRangeIsNotWonA
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
 
   std::optional<ClaimListResult> statuses;
-  const ClaimListing listing(session_, kStory, std::nullopt, 10s,
+  const ClaimListing listing(session_, kStory, std::nullopt, {.timeout = 10s},
                              [&](ClaimListResult listed) { statuses = std::move(listed); });
   simulator_.run_until([&] { return statuses.has_value(); });
   int finished_count = 0;
@@ -251,7 +266,7 @@ class SurvivingStepTest : public LossAcceptanceTest {
 
   void expect_no_second_winner(ClaimState surviving_state) {
     std::optional<ClaimListResult> statuses;
-    const ClaimListing listing(session_, kStory, std::nullopt, 10s,
+    const ClaimListing listing(session_, kStory, std::nullopt, {.timeout = 10s},
                                [&](ClaimListResult listed) { statuses = std::move(listed); });
     simulator_.run_until([&] { return statuses.has_value(); });
     ASSERT_TRUE(statuses.value()) << statuses.value().error().message;
@@ -307,7 +322,7 @@ TEST_F(SurvivingStepTest, ConcurrentTakesInsideAnOpenLostRangeHaveOneWinner) {
   constexpr size_t kTakesPerClaim = 4;
   size_t finished_count = 0;
   size_t won_count = 0;
-  std::list<ClaimOperation> operations;
+  std::list<ClaimCall> operations;
   for (size_t index = 0; index < kTakeCount; ++index, simulator_.run_for(1ms)) {
     const ClaimRequest request{kStory, {fmt::format("new-{}", index / kTakesPerClaim), "second"}};
     operations.emplace_back(index % 3 == 0 ? session_ : shared_session_, request, [&](const ClaimResult& result) {
@@ -394,7 +409,7 @@ TEST_F(LargeLostRangeTest, ConcurrentRenewalsAndTakesShareOneScan) {
   ASSERT_NO_FATAL_FAILURE(create_lost_range(0, 100'000));
   for (const ClaimAction action : {ClaimAction::kRenew, ClaimAction::kTake}) {
     size_t finished_count = 0;
-    std::list<ClaimOperation> operations;
+    std::list<ClaimCall> operations;
     for (size_t index = 0; index < kHeldCount; ++index) {
       operations.emplace_back(agent_session_, make_request(action == ClaimAction::kTake ? 1000 + index : index, action),
                               [&](const ClaimResult& result) {
@@ -421,7 +436,7 @@ TEST_F(LargeLostRangeTest, ScanContinuesAfterATimeout) {
     const ClaimResult result = run_operation(agent_session_, request);
     if (result) break;
     EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
-    EXPECT_THAT(result.error().message, testing::HasSubstr("scanning the lost range"));
+    EXPECT_THAT(result.error().message, testing::HasSubstr("loading the claims"));
   }
   EXPECT_GT(timeout_count, 0);
   EXPECT_LT(timeout_count, 20);
@@ -431,7 +446,7 @@ TEST_F(LargeLostRangeTest, ScanContinuesAfterATimeout) {
   // A scan would exceed this timeout, as above.
   Session new_session(simulator_.start_process("new-agent"), cluster_.get_coordinators());
   size_t finished_count = 0;
-  std::list<ClaimOperation> operations;
+  std::list<ClaimCall> operations;
   for (size_t index = 0; index < kHeldCount; ++index) {
     ClaimRequest renewal = make_request(index, ClaimAction::kRenew);
     renewal.options.timeout = request.options.timeout;
@@ -443,22 +458,23 @@ TEST_F(LargeLostRangeTest, ScanContinuesAfterATimeout) {
   EXPECT_TRUE(simulator_.run_until([&] { return finished_count == kHeldCount; }));
 }
 
-TEST_F(LargeLostRangeTest, LookupSucceedsIfAnIndexedStepIsLostToo) {
+TEST_F(LargeLostRangeTest, CheckpointsKeepTheClaimsWhoseEventsAreLostNext) {
   ASSERT_NO_FATAL_FAILURE(create_lost_range(32 * kKiB, 2'000'000));
   const auto count_held_claims = [this] {
     std::vector<std::string> claim_ids;
     for (size_t index = kHeldCount; index < 2 * kHeldCount; ++index) claim_ids.push_back(std::to_string(index));
     std::optional<ClaimListResult> statuses;
-    const ClaimListing listing(agent_session_, kStory, claim_ids, 30s,
+    const ClaimListing listing(agent_session_, kStory, claim_ids, {.timeout = 30s},
                                [&](ClaimListResult listed) { statuses = std::move(listed); });
     simulator_.run_until([&] { return statuses.has_value(); });
     return std::ranges::count(*statuses.value(), ClaimState::kHeld, &ClaimStatus::state);
   };
-  EXPECT_GT(count_held_claims(), 0);
+  const int64_t held_count = count_held_claims();
+  EXPECT_GT(held_count, 0);
   wipe_nodes({"merger-0", "merger-1"});
   simulator_.run_for(10s);
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
-  EXPECT_EQ(count_held_claims(), 0);
+  EXPECT_EQ(count_held_claims(), held_count);
 }
 
 TEST_F(LargeLostRangeTest, TimeoutOfTheCallThatStartedTheScanFailsNoOtherCall) {
@@ -466,8 +482,8 @@ TEST_F(LargeLostRangeTest, TimeoutOfTheCallThatStartedTheScanFailsNoOtherCall) {
   ClaimRequest request = make_request(0, ClaimAction::kRenew);
   request.options.timeout = 300ms;
   std::optional<ClaimResult> first_result;
-  const ClaimOperation operation(agent_session_, request,
-                                 [&](ClaimResult result) { first_result.emplace(std::move(result)); });
+  const ClaimCall operation(agent_session_, request,
+                            [&](ClaimResult result) { first_result.emplace(std::move(result)); });
   simulator_.run_for(100ms);
   request = make_request(1, ClaimAction::kRenew);
   request.options.timeout = 50s;
@@ -546,6 +562,7 @@ TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfAFormerShard) {
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
   const std::vector<ShardDescriptor> sources = list_shards();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
+  append_to_every_shard();
   ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
   const PartitionId open_partition = list_shards().front().partition;
   ASSERT_NO_FATAL_FAILURE(lose_log(sources[sources[0].partition == open_partition ? 1 : 0].partition, open_partition));
@@ -593,7 +610,10 @@ TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfMergedFiles) {
     const Result<EmptyReply> reply = call_coordinator(delayed_request);
     EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kOperationIdConflict);
   }
-  for (int index = 0; index < kClaimCount; ++index) EXPECT_FALSE(run_claim(fmt::format("run-{}", index), "second"));
+  for (int index = 0; index < kClaimCount; ++index) {
+    const ClaimResult result = run_claim(fmt::format("run-{}", index), "second");
+    EXPECT_TRUE(!result || result->owner == "first") << index;  // The leader may remember the claim.
+  }
 
   run_accept_command();
   EXPECT_EQ(count_won_claims("run", "second"), kClaimCount);

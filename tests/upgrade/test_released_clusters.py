@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 
 from support.streaming import read_record, stream_command
+from support.waiting import wait_until
 from upgrade.released_cluster import (
     ARCHIVE_DIRECTORY,
     BUSY_STORY,
@@ -59,6 +60,21 @@ def check_selections(cluster, record):
             assert cluster.replay_events(story, f"--end={verdict['end']}", *arguments) == expected_events
 
 
+def check_statuses(cluster, expected_statuses, *claim_ids, **options):
+    """The upgrade starts every lease again, because no owner could renew it while the cluster was stopped."""
+
+    def list_settled_claims():
+        statuses = list_claims(cluster, *claim_ids, **options)
+        expired_ids = [claim_id for claim_id, status in expected_statuses.items() if status["state"] == "expired"]
+        return all(statuses[claim_id]["state"] != "held" for claim_id in expired_ids) and statuses
+
+    statuses = wait_until(list_settled_claims)
+    for claim_id, expected in expected_statuses.items():
+        status = statuses[claim_id]
+        assert status | {"expires_at": expected["expires_at"]} == expected
+        assert status["expires_at"] >= expected["expires_at"] if expected["expires_at"] else not status["expires_at"]
+
+
 def check_claims(cluster, record):
     for claim in record["claims"]:
         arguments = ("claim", claim["story"], claim["operation_id"], "--owner=late")
@@ -66,10 +82,10 @@ def check_claims(cluster, record):
         assert (result["won"], result["owner"], result["timestamp"]) == (False, claim["owner"], claim["timestamp"])
         assert (result["state"], result["generation"], result["expires_at"]) == ("held", 1, None)
     if expected_statuses := record.get("long_claims"):
-        assert list_claims(cluster, *expected_statuses) == expected_statuses
-        assert list_claims(cluster).items() >= expected_statuses.items()
+        check_statuses(cluster, expected_statuses, *expected_statuses)
+        check_statuses(cluster, expected_statuses)
     for story, expected_statuses in record.get("conditional_claims", {}).items():
-        assert list_claims(cluster, *expected_statuses, story=story) == expected_statuses
+        check_statuses(cluster, expected_statuses, *expected_statuses, story=story)
     for claim_id, expected in record.get("pending_claims", {}).items():
         status = list_claims(cluster, claim_id, story=WINDOW_STORY)[claim_id]
         assert [status["state"], status["owner"], status["generation"]] == expected
@@ -147,6 +163,7 @@ def test_released_cluster_survives_the_loss_of_etcd_after_its_first_start(releas
 def test_long_claims_of_a_release_continue(tmp_path, archive_name):
     with unpack_cluster(ARCHIVE_DIRECTORY / archive_name, tmp_path) as (cluster, record):
         cluster.start_nodes()
+        check_statuses(cluster, record["long_claims"])
         for claim_id, status in record["long_claims"].items():
             is_winnable = status["state"] in ("free", "expired")
             claim = cluster.run_client_command(

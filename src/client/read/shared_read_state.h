@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "client/claims/claim_view.h"
+#include "client/claims/claim_cache.h"
 #include "client/read/follow/partition_feed.h"
 #include "client/read/plan/chronicle_cache.h"
 #include "client/read/plan/layout_refresh.h"

@@ -1,17 +1,18 @@
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
+#include "client/claims/claim_listing.h"
 #include "client/threaded/client_thread.h"
 #include "storylog/client.h"
 
 namespace storylog {
 namespace {
 
-void start_claim_operation(client::ClientLoop& loop, const ClaimRequest& request, const ClaimCallback& callback) {
+void start_claim_call(client::ClientLoop& loop, const ClaimRequest& request, const ClaimCallback& callback) {
   client::install_exit_handler(client::AppendSource::kStory);
   const client::SignalDeferral deferral;
   const Result<void> posted = loop.post_task([&loop, request, callback] {
     const uint64_t id = loop.allocate_object_id();
-    const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimOperation>(id).cancel_claim(); });
-    loop.get_or_create_object<ClaimOperation>(id, request, [&loop, id, write, callback](ClaimResult result) {
+    const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimCall>(id).cancel_claim(); });
+    loop.get_or_create_object<ClaimCall>(id, request, [&loop, id, write, callback](ClaimResult result) {
       callback(std::move(result));
       loop.release_object(id);
       loop.end_write(write);
@@ -30,7 +31,7 @@ ClaimResult Story::claim(std::string operation_id, std::string owner, ClaimOptio
 
 void Story::claim(std::string operation_id, std::string owner, ClaimOptions options,
                   const ClaimCallback& callback) const {
-  start_claim_operation(
+  start_claim_call(
       *thread_->get_loop(),
       {paths_.front(), {std::move(operation_id), std::move(owner)}, ClaimAction::kTake, std::move(options)}, callback);
 }
@@ -51,8 +52,10 @@ ClaimResult Story::release_claim(ClaimHolder holder) const {
   return update_claim(std::move(holder), {.action = ClaimAction::kRelease});
 }
 
-ClaimResult Story::finish_claim(ClaimHolder holder, std::optional<std::string> result) const {
-  return update_claim(std::move(holder), {.action = ClaimAction::kFinish, .result = std::move(result)});
+ClaimResult Story::finish_claim(ClaimHolder holder, std::optional<std::string> result,
+                                std::optional<std::string> kind) const {
+  return update_claim(std::move(holder),
+                      {.action = ClaimAction::kFinish, .result = std::move(result), .kind = std::move(kind)});
 }
 
 ClaimResult Story::update_claim(ClaimHolder holder, ClaimUpdate update) const {
@@ -65,22 +68,32 @@ void Story::update_claim(ClaimHolder holder, ClaimUpdate update, const ClaimCall
     return callback(
         AppendError{{ErrorCode::kInvalidArgument, "action is kTake; call claim instead"}, holder.operation_id});
   }
-  start_claim_operation(*thread_->get_loop(), make_update_request(paths_.front(), std::move(holder), std::move(update)),
-                        callback);
+  start_claim_call(*thread_->get_loop(), make_update_request(paths_.front(), std::move(holder), std::move(update)),
+                   callback);
 }
 
 ClaimListResult Story::list_claims(std::optional<std::vector<std::string>> operation_ids, Duration timeout) const {
-  return thread_->wait_for_callback<std::vector<ClaimStatus>>(
-      [&](auto callback) { list_claims(std::move(operation_ids), timeout, std::move(callback)); });
+  return list_claims(std::move(operation_ids), ClaimListOptions{.timeout = timeout});
 }
 
 void Story::list_claims(std::optional<std::vector<std::string>> operation_ids, Duration timeout,
                         std::function<void(ClaimListResult)> callback) const {
-  thread_->start_operation<std::vector<ClaimStatus>>(
-      [&loop = *thread_->get_loop(), path = paths_.front(), operation_ids = std::move(operation_ids), timeout](
-          Session&, const Callback<std::vector<ClaimStatus>>& on_result) {
+  list_claims(std::move(operation_ids), ClaimListOptions{.timeout = timeout}, std::move(callback));
+}
+
+ClaimListResult Story::list_claims(std::optional<std::vector<std::string>> operation_ids,
+                                   ClaimListOptions options) const {
+  return thread_->wait_for_callback<ClaimList>(
+      [&](auto callback) { list_claims(std::move(operation_ids), std::move(options), std::move(callback)); });
+}
+
+void Story::list_claims(std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options,
+                        std::function<void(ClaimListResult)> callback) const {
+  thread_->start_operation<ClaimList>(
+      [&loop = *thread_->get_loop(), path = paths_.front(), operation_ids = std::move(operation_ids),
+       options = std::move(options)](Session&, const Callback<ClaimList>& on_result) {
         const uint64_t id = loop.allocate_object_id();
-        loop.get_or_create_object<ClaimListing>(id, path, operation_ids, timeout,
+        loop.get_or_create_object<ClaimListing>(id, path, operation_ids, options,
                                                 [&loop, id, on_result](ClaimListResult result) {
                                                   on_result(std::move(result));
                                                   loop.release_object(id);

@@ -36,7 +36,6 @@ AppendError make_append_error(const Error& cause, const DeliveryState& delivery,
   if (delivery.unanswered_attempt_count == 0) return {cause, std::move(operation_id)};
   Error error = make_error(ErrorCode::kOutcomeUnknown, "{}; the event may be stored, so retry with operation_id {:?}",
                            cause.message, operation_id);
-  if (cause.code == ErrorCode::kExpired) error.lost_ranges = cause.lost_ranges;  // See required_intact_from.
   return {std::move(error), std::move(operation_id)};
 }
 

@@ -133,7 +133,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     }
     if (local_deadline < deadline_.local_time || local_deadline > deadline_reuse_limit_) {
       const Duration timeout = local_deadline - runtime_.get_monotonic_time();
-      deadline_ = {local_deadline, std::min(session_.convert_to_cluster_time(local_deadline), options_.max_deadline)};
+      deadline_ = {local_deadline, session_.convert_to_cluster_time(local_deadline)};
       deadline_reuse_limit_ = local_deadline + get_deadline_resolution(timeout);
     }
     if (options_.is_ordered && append.is_keeper_stamped) append.run = compute_hash64(event.run_id);
@@ -342,10 +342,6 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     AppendRequest request{
         .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
     request.waits_for_reopening = options_.waits_for_reopening;
-    request.required_ids_from = options_.required_ids_from;
-    request.required_intact_from = options_.required_intact_from;
-    request.required_retention = options_.required_retention;
-    request.checked_change_count = options_.checked_change_count;
     if (shard.routes_by_writer && !shard.hash_range.contains(0))
       request.id_owner = shard_map_->find_shard(0).get_reference();
     return request;

@@ -19,11 +19,6 @@ struct StoryWriterOptions {
   // Receives each failed event whose append has `reports_failure`, before its callback, with the horizon for its
   // next call. It must not use the writer.
   std::function<void(const EventView&, const AppendError&, Timestamp retry_horizon)> on_failure;
-  std::optional<Timestamp> required_ids_from;     // See AppendRequest.
-  Duration required_retention{};                  // See AppendRequest.
-  std::optional<uint64_t> checked_change_count;   // See AppendRequest.
-  Timestamp max_deadline = Timestamp::max();      // No event is stored after this cluster time.
-  std::optional<Timestamp> required_intact_from;  // See AppendRequest.
   // If it returns true for an event's error, the writer sends nothing more and cancels its appends. No later event can
   // then overtake that one before it is appended again, to another writer or after resume_appends.
   std::function<bool(ErrorCode)> should_stop;

@@ -42,7 +42,7 @@ def test_replaced_owner_cannot_renew_release_or_finish(each_shard_count, story, 
     assert [(event.kind, event.run_id, event.json().get("payload")) for event in story.replay().events] == [
         ("claim", "run-1", {"rate": 1}),
         ("claim", "run-2", None),
-        ("claim", "run-2", None),
+        ("claim-renewal", "run-2", None),
         ("claim", "run-2", {"score": 0.93}),
     ]
 
@@ -135,6 +135,10 @@ def test_payload_and_result_keep_their_bytes(story, other_story, payload):
         ({"kinds": ["probe"]}, "unchanged_since, which is not set"),
         ({"unchanged_since": "2200-01-01T00:00:00Z"}, "after the cluster's time"),
         ({"payload": bytes((128 << 10) + 1)}, "the limit is 131072"),
+        ({"run_ids": ["run-1"]}, "unchanged_since, which is not set"),
+        ({"pool": "gpus", "lease": 1}, "must be set together"),
+        ({"pool": "gpus", "limit": 1}, "needs a lease"),
+        ({"pool": "gpus", "limit": -1, "lease": 1}, "limit=-1"),
         ({"run_id": "x" * 129}, "run_id has 129 bytes"),
     ],
 )
@@ -193,4 +197,101 @@ def test_http_claim(shared_cluster, story, chronicle_name):
     assert finished["result_base64"] == "/w=="
     assert send_request(f"{url}/release", holder, 409).record["error"] == "LEASE_LOST"
     for query in ("", "?operation_id=launch%2F9"):
-        assert send_request(url + query).record == {"items": [finished]}
+        listing = send_request(url + query).record
+        assert (listing["items"], listing["complete"]) == ([finished], True)
+        assert listing["complete_through"] > finished["timestamp"]
+
+
+def test_condition_counts_only_the_named_runs(each_shard_count, story):
+    since = story.append("", kind="result", run_id="run-1").timestamp
+    assert story.claim("launch", "agent", unchanged_since=since, run_ids=["run-1", "run-2"]).stale
+    assert story.claim("launch", "agent", unchanged_since=since, run_ids="run-2").won
+
+
+def test_finish_stores_one_result_event(each_shard_count, story):
+    first = story.claim("launch", "first", lease="1ms", run_id="run-1")
+    second = wait_until(lambda: story.claim("launch", "second", lease=600, run_id="run-1"))
+    for _ in range(2):
+        second.finish({"score": 0.5}, kind="result")
+    with pytest.raises(storylog.LeaseLostError):
+        first.finish({"score": 0.99}, kind="result")
+    with pytest.raises(storylog.InvalidArgumentError, match="reserved"):
+        story.claim("other", "agent").finish(kind="claim")
+    assert [(event.run_id, event.json()) for event in story.replay(kinds="result").events] == [
+        ("run-1", {"score": 0.5})
+    ]
+
+
+def test_pool_admits_its_limit(each_shard_count, story):
+    def claim_slot(index):
+        return story.claim(f"launch-{index}", "agent", lease=600, pool="gpus", limit=4)
+
+    with ThreadPoolExecutor(16) as executor:
+        claims = list(executor.map(claim_slot, range(40)))
+    assert (sum(claim.won for claim in claims), sum(claim.pool_full for claim in claims)) == (4, 36)
+    next(filter(None, claims)).release()
+    assert [claim_slot(index).won for index in (40, 41)] == [True, False]
+
+
+def test_lists_by_state_with_a_verdict(story):
+    for index in range(3):
+        last = story.claim(f"held-{index}", "agent", lease=600)
+    story.claim("finished", "agent").finish(1)
+    held = story.list_claims(states="held")
+    assert (len(held), held.complete) == (3, True)
+    assert held.complete_through > last.timestamp
+    first_page = story.list_claims(states=["held", "expired"], limit=2)
+    last_page = story.list_claims(states="held", limit=2, after=first_page[-1].operation_id)
+    assert (first_page + last_page, first_page.complete, last_page.complete) == (held, False, True)
+    assert [status.result for status in story.list_claims(states="finished")] == [b"1"]
+    assert pickle.loads(pickle.dumps(held)).complete_through == held.complete_through
+    for options in ({"states": "running"}, {"limit": 0}):
+        with pytest.raises(storylog.InvalidArgumentError):
+            story.list_claims(**options)
+
+
+def test_waits_for_a_claimable_claim(story):
+    story.claim("finished", "agent").finish()
+    story.claim("launch", "agent", lease=0.3)
+    assert [status.state for status in story.wait_for_claimable(["finished", "launch"])] == ["expired"]
+    assert story.wait_for_claimable("finished") == []
+
+
+def test_command_line_pools_run_conditions_and_listings(shared_cluster, story):
+    run_command = shared_cluster.run_client_command
+    since = story.append("", run_id="run-1").timestamp
+    options = ("--owner=agent", "--lease=10m", "--pool=gpus", "--limit=1")
+    claim = ("claim", story.path, "launch", *options, f"--unchanged-since={since}")
+    assert run_command(*claim, "--unchanged-run-id=run-1", expected_status=4).record["stale"]
+    assert run_command(*claim, "--unchanged-run-id=run-2").record["won"]
+    assert run_command("claim", story.path, "other", *options, expected_status=4).record["pool_full"]
+    run_command(
+        "claims", "finish", story.path, "launch", "--owner=agent", "--generation=1", "--result=1", "--kind=result"
+    )
+    assert [event.payload for event in story.replay(kinds="result").events] == [b"1"]
+    run_command("claim", story.path, "other", *options)
+    status, verdict = run_command("claims", "list", story.path, "--state=held").records
+    assert (status["operation_id"], verdict["complete"]) == ("other", True)
+    assert not run_command("claims", "list", story.path, "--limit=1", expected_status=3).records[-1]["complete"]
+
+
+def test_http_pools_run_conditions_and_listings(shared_cluster, story, chronicle_name):
+    send_request = HttpClient(shared_cluster).send_request
+    url = make_story_url(chronicle_name, "claims")
+    since = story.append("", run_id="run-1").timestamp
+    holder = {"operation_id": "launch", "owner": "agent"}
+    claim = holder | {"lease": 600, "pool": "gpus", "limit": 1}
+    assert send_request(url, claim | {"unchanged_since": since, "run_ids": ["run-1"]}, 409).record["stale"]
+    assert send_request(url, claim | {"unchanged_since": since, "run_ids": ["run-2"]}).record["won"]
+    assert send_request(url, claim | {"operation_id": "other"}, 409).record["pool_full"]
+    send_request(f"{url}/finish", holder | {"generation": 1, "result": 1, "kind": "result"})
+    assert [event.payload for event in story.replay(kinds="result").events] == [b"1"]
+    send_request(url, claim | {"operation_id": "other"})
+    for query, claim_id, is_complete in [
+        ("state=held", "other", True),
+        ("limit=1", "launch", False),
+        ("after=launch", "other", True),
+    ]:
+        listing = send_request(f"{url}?{query}").record
+        assert ([item["operation_id"] for item in listing["items"]], listing["complete"]) == ([claim_id], is_complete)
+    assert "unknown state" in send_request(f"{url}?state=running", None, 400).record["message"]

@@ -4,7 +4,7 @@ import runpy
 import subprocess
 import sys
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import MagicMock, Mock
 
 import pytest
 
@@ -27,7 +27,7 @@ def test_restarted_steering_agent_launches_nothing_twice(shared_cluster, story):
 def test_successor_of_a_steering_agent_repeats_no_evaluation(story):
     agent = runpy.run_path(EXAMPLES_DIRECTORY / "steering_agent.py")
     assert story.claim("launch/run-0", "killed", lease=1, payload={"learning_rate": 0.01}).won
-    agent["train_model"](story, Mock(run_id="run-0"), 0.01, 1)  # Stores everything except the finish.
+    agent["train_model"](story, MagicMock(run_id="run-0"), 0.01, 1)  # Stores everything except the finish.
     agent["steer_search"](story, "successor")
     assert len(story.replay(kinds=["evaluation"], run_ids=["run-0"]).events) == 1
 
@@ -37,10 +37,10 @@ def test_steering_agent_adopts_an_evaluation_with_another_learning_rate(story, i
     agent = runpy.run_path(EXAMPLES_DIRECTORY / "steering_agent.py")
     assert story.claim("launch/run-0", "killed", lease=1, payload={"learning_rate": 0.01}).won
 
-    def open_writer_after_evaluation():
+    def open_writer_after_evaluation(**options):
         evaluation = {"learning_rate": 3e-4, "loss": 0.0}
         story.append(evaluation, kind="evaluation", run_id="run-0", operation_id="run-0/evaluation")
-        return story.writer()
+        return story.writer(**options)
 
     if not is_evaluation_late:
         open_writer_after_evaluation()

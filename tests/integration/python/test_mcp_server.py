@@ -162,6 +162,26 @@ def test_claims_renews_finishes_and_lists(run_session, story):
     run_session(use_session)
 
 
+def test_claims_in_a_pool_and_keeps_the_lease_alive(run_session, story):
+    since = storylog.format_timestamp(story.append("", run_id="run-1").timestamp)
+    call = {"story": story.path, "owner": "agent"}
+    options = call | {"lease": 3, "pool": "gpus", "limit": 1}
+
+    async def use_session(session):
+        condition = {"unchanged_since": since, "run_ids": ["run-2"]}
+        assert (await call_tool(session, "claim", **options, **condition, operation_id="launch", keep_alive=True))[
+            "won"
+        ]
+        assert (await call_tool(session, "claim", **options, operation_id="other"))["pool_full"]
+        await asyncio.sleep(4)
+        listing = await call_tool(session, "list_claims", story=story.path, states=["held"], limit=1)
+        assert (len(listing["claims"]), listing["complete"], listing["truncated"]) == (1, True, False)
+        await call_tool(session, "finish_claim", **call, operation_id="launch", generation=1, result="1", kind="result")
+
+    run_session(use_session)
+    assert [event.payload for event in story.replay(kinds="result").events] == [b"1"]
+
+
 @pytest.mark.parametrize("generation", [-1, 2**64])
 def test_generation_out_of_range_is_an_invalid_argument(run_session, story, generation):
     arguments = {"story": story.path, "operation_id": "launch", "owner": "agent", "generation": generation}

@@ -150,8 +150,8 @@ void AppendWorkload::start_random_claim() {
 }
 
 void AppendWorkload::start_claim(const std::string& story, const std::string& operation_id) {
-  ClaimCall& call =
-      history_.claims.emplace_back(ClaimCall{story, operation_id, fmt::format("owner-{}", history_.claims.size())});
+  UnleasedClaimCall& call = history_.claims.emplace_back(
+      UnleasedClaimCall{story, operation_id, fmt::format("owner-{}", history_.claims.size())});
   claims_.try_emplace(call.owner, client_.session, ClaimRequest{call.story, {call.operation_id, call.owner}},
                       [this, &call](const ClaimResult& result) {
                         if (result) {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
 #include "client/write/story_writer.h"
 #include "simulation/harness/client_context.h"
 
@@ -51,7 +51,7 @@ class AppendWorkload {
   History& history_;
   std::map<std::string, Writer> writers_;
   std::map<std::string, std::vector<Writer>> racing_writers_;             // By contended story.
-  std::map<std::string, ClaimOperation> claims_;                          // By owner.
+  std::map<std::string, ClaimCall> claims_;                               // By owner.
   std::map<std::pair<std::string, uint64_t>, Timestamp> retry_horizons_;  // Of failed events, by id and payload hash.
   size_t pending_append_count_ = 0;
   size_t story_counter_ = 0;

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "core/hash.h"
+#include "schema/claim_event.h"
 #include "schema/event_selection.h"
 #include "storylog/claim.h"
 
@@ -20,8 +21,9 @@ constexpr Duration kClockJump = std::chrono::days(8);
 struct EventContent {
   std::string kind;
   std::string run_id;
-  uint64_t payload_hash = 0;                        // Payloads differ unless one call retries another.
-  std::optional<std::string> checkpointed_claim{};  // The id of the claim whose checkpoint the event is.
+  uint64_t payload_hash = 0;  // Payloads differ unless one call retries another.
+  std::optional<ClaimEventType> claim_event_type{};
+  std::string claim_id{};  // With `claim_event_type`.
 
   auto operator<=>(const EventContent&) const = default;
 };
@@ -59,7 +61,7 @@ struct ClaimOutcome {
 };
 
 // A claim without a lease or a condition.
-struct ClaimCall {
+struct UnleasedClaimCall {
   std::string story;
   std::string operation_id;
   std::string owner;  // Unique to the call.
@@ -77,13 +79,16 @@ struct LeaseCall {
   std::optional<Duration> lease;
   std::optional<Timestamp> unchanged_since;
   std::vector<std::string> kinds;
+  std::vector<std::string> run_ids;
   std::optional<std::string> payload;  // Of a take or a finish. Unique to the call.
+  std::optional<std::string> result_kind;
   Duration timeout{};
   Timestamp call_time;
   Timestamp return_time = Timestamp::max();
   std::optional<ClaimStatus> status;
   bool won = false;
   bool stale = false;
+  size_t superseded_count = 0;                                         // See ClaimCall.
   Error error{ErrorCode::kOutcomeUnknown, "the call did not return"};  // Applies if there is no status.
 };
 
@@ -117,7 +122,7 @@ struct ReadCall {
 // Each list is in call order. Adding a call keeps references to earlier ones valid.
 struct History {
   std::deque<AppendCall> appends;
-  std::deque<ClaimCall> claims;
+  std::deque<UnleasedClaimCall> claims;
   std::deque<LeaseCall> leases;
   std::deque<ReadCall> reads;
   std::map<std::string, Timestamp> deleted_stories;  // When each one's deletion was first requested, with any outcome.

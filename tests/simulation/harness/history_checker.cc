@@ -173,8 +173,12 @@ class HistoryChecker {
   void check_uniqueness() {
     std::map<uint64_t, const StoredEvent*> events_by_payload;
     for (const StoredEvent& event : final_events_) {
-      for (const StoredEvent* earlier : {std::exchange(events_by_id_[{event.story, event.operation_id}], &event),
-                                         std::exchange(events_by_payload[event.content.payload_hash], &event)}) {
+      // Two renewals of a claim can have the same payload. check_leases counts them.
+      const StoredEvent* same_payload = event.content.claim_event_type
+                                            ? nullptr
+                                            : std::exchange(events_by_payload[event.content.payload_hash], &event);
+      for (const StoredEvent* earlier :
+           {std::exchange(events_by_id_[{event.story, event.operation_id}], &event), same_payload}) {
         if (earlier == nullptr) continue;
         reusing_events_.insert(&event);
         const bool may_be_removed =
@@ -232,12 +236,12 @@ class HistoryChecker {
 
   void check_claims() {
     std::map<OperationKey, std::string> winners;
-    for (const ClaimCall& call : history_.claims) {
+    for (const UnleasedClaimCall& call : history_.claims) {
       if (call.error) check_append_error(call.story, call.operation_id, *call.error);
       const bool may_have_won = call.claim ? call.claim->won : !is_refusal(call.error);
       if (may_have_won) possible_winners_[{call.story, call.operation_id}].insert(call.owner);
     }
-    for (const ClaimCall& call : history_.claims) {
+    for (const UnleasedClaimCall& call : history_.claims) {
       if (!call.claim) continue;
       const ClaimOutcome& claim = *call.claim;
       const OperationKey key(call.story, call.operation_id);
@@ -264,7 +268,8 @@ class HistoryChecker {
   }
 
   void check_origin(const StoredEvent& event) {
-    if (std::ranges::any_of(history_.leases, [&](const LeaseCall& call) { return is_claim_step(event, call); })) return;
+    if (std::ranges::any_of(history_.leases, [&](const LeaseCall& call) { return may_have_stored_event(call, event); }))
+      return;
     const auto may_have_stored = [&](const AppendCall* call) {
       return !is_refusal(call->error) && call->story == event.story && call->content == event.content &&
              (call->operation_id.empty() || call->operation_id == event.operation_id) &&

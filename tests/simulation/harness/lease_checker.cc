@@ -4,14 +4,13 @@
 #include <map>
 #include <tuple>
 
-#include "client/claims/claim_step.h"
 #include "core/format.h"
 
 namespace storylog::simulation {
 namespace {
 
-// The step after a checkpoint has more than this until its number is late: kMaxAnchorLag, less 2^27 ns of rounding.
-constexpr Duration kMinCheckpointInterval = std::chrono::milliseconds(100);
+// For a call that did not return, and so did not report how many leaders it has asked.
+constexpr int64_t kMaxAttemptCount = 100;
 
 // The generation, whether it has ended, and its expiry. It never decreases, since no renewal shortens a lease.
 using Progress = std::tuple<uint64_t, bool, Timestamp>;
@@ -26,6 +25,19 @@ std::optional<Progress> get_progress(const LeaseCall& call) {
 
 bool may_have_succeeded(const LeaseCall& call, ClaimAction action) {
   return call.action == action && (call.status ? call.won : call.error.code == ErrorCode::kOutcomeUnknown);
+}
+
+bool is_claim_event(const StoredEvent& event, const LeaseCall& call) {
+  return event.story == call.story && event.content.claim_event_type && event.content.claim_id == call.operation_id;
+}
+
+bool is_result_event(const StoredEvent& event, const LeaseCall& call) {
+  return event.story == call.story && event.content.kind == call.result_kind &&
+         event.content.payload_hash == compute_hash64(call.payload.value_or(""));
+}
+
+bool contains_or_is_empty(const std::vector<std::string>& values, const std::string& value) {
+  return values.empty() || std::ranges::count(values, value) > 0;
 }
 
 // Checks the calls of one claim.
@@ -49,8 +61,8 @@ class LeaseChecker {
         report_violation("unchanged since: no event explains", *call);
     }
     check_generation_order();
-    check_step_count();
-    check_checkpoint_count();
+    check_event_counts();
+    check_result_events();
   }
 
  private:
@@ -63,17 +75,18 @@ class LeaseChecker {
     return call == calls_.end() ? nullptr : *call;
   }
 
-  bool is_own_checkpoint(const StoredEvent& event) const {
-    return event.content.checkpointed_claim == calls_.front()->operation_id;
-  }
-
   bool has_matching_event(const LeaseCall& take, Timestamp end) const {
     if (!take.unchanged_since || *take.unchanged_since >= end) return false;
-    return std::any_of(events_.lower_bound({*take.unchanged_since}), events_.lower_bound({end}),
-                       [&](const StoredEvent& event) {
-                         return event.story == take.story && !event.content.checkpointed_claim &&
-                                (take.kinds.empty() || std::ranges::count(take.kinds, event.content.kind) > 0);
-                       });
+    return std::any_of(
+        events_.lower_bound({*take.unchanged_since}), events_.lower_bound({end}), [&](const StoredEvent& event) {
+          const EventContent& content = event.content;
+          // A winner's own pending take, which a failover has cancelled, may precede it.
+          if (take.status && !take.stale && is_claim_event(event, take) &&
+              content.claim_event_type == ClaimEventType::kPendingTake)
+            return false;
+          return event.story == take.story && content.kind != kClaimRenewalKind &&
+                 contains_or_is_empty(take.kinds, content.kind) && contains_or_is_empty(take.run_ids, content.run_id);
+        });
   }
 
   void check_winner(const LeaseCall& call, const ClaimStatus& status) {
@@ -81,7 +94,7 @@ class LeaseChecker {
     const ClaimStatus& first = *winners_.emplace(status.generation, &status).first->second;
     if (first.owner != status.owner || first.timestamp != status.timestamp)
       return report_violation("one winner: another call has won the generation of", call);
-    if (history_.may_lose_data && !status.payload) return;
+    if ((history_.may_lose_data || !status.complete) && !status.payload) return;
     const LeaseCall* take = find_call([&](const LeaseCall& other) {
       return may_have_succeeded(other, ClaimAction::kTake) && other.payload == status.payload;
     });
@@ -110,6 +123,7 @@ class LeaseChecker {
   }
 
   void check_result(const LeaseCall& call, const ClaimStatus& status) {
+    if (!status.complete && !status.result) return;  // The result could not be read in time.
     if (finished_ == nullptr) finished_ = &status;
     const LeaseCall* finish = find_call([&](const LeaseCall& other) {
       return may_have_succeeded(other, ClaimAction::kFinish) && other.payload == status.result &&
@@ -135,48 +149,51 @@ class LeaseChecker {
       report_violation(fmt::format("lease: call {} saw a later state than", earlier->index), call);
   }
 
-  void check_step_count() {
-    const auto may_have_stored = [](const LeaseCall* call) {
-      return call->stale || (call->action && may_have_succeeded(*call, *call->action));
-    };
-    // A repeated release or finish stores nothing.
-    const auto has_stored = [](const LeaseCall* call) {
-      return call->won && (call->action == ClaimAction::kTake || call->action == ClaimAction::kRenew);
-    };
-    const int64_t step_count = std::ranges::count_if(events_, [&](const StoredEvent& event) {
-      return is_claim_step(event, *calls_.front()) && !is_own_checkpoint(event);
+  int64_t count_events(std::initializer_list<ClaimEventType> types) const {
+    return std::ranges::count_if(events_, [&](const StoredEvent& event) {
+      return is_claim_event(event, *calls_.front()) && std::ranges::count(types, event.content.claim_event_type) > 0;
     });
-    if (step_count > std::ranges::count_if(calls_, may_have_stored))
-      report_violation("refused means absent: there are more steps than calls for", *calls_.front());
-    if (history_.has_final_replay && !history_.may_lose_data && step_count < std::ranges::count_if(calls_, has_stored))
-      report_violation("durable: there are fewer steps than successful calls for", *calls_.front());
   }
 
-  // A checkpoint records the outcome of a take's condition, or takes a number for which its call is too late.
-  void check_checkpoint_count() {
-    int64_t condition_count = 0;
-    int64_t delay_count = 0;  // How often a number can have become late during a call.
-    int64_t call_count = 0;   // Each call may start with a late number.
+  void check_event_counts() {
+    int64_t max_change_count = 0;  // Of unconditional takes, releases and finishes.
+    int64_t max_renewal_count = 0;
+    int64_t max_pending_count = 0;
+    int64_t min_count = 0;
     for (const LeaseCall* call : calls_) {
       if (!call->action) continue;
-      ++call_count;
-      delay_count += std::min(call->return_time - call->call_time, call->timeout) / kMinCheckpointInterval;
-      if (call->unchanged_since && (call->stale || may_have_succeeded(*call, ClaimAction::kTake))) ++condition_count;
+      // Each new leader stores an unanswered renewal or pending take again.
+      const int64_t attempt_count =
+          call->return_time == Timestamp::max() ? kMaxAttemptCount : 1 + static_cast<int64_t>(call->superseded_count);
+      if (call->unchanged_since) max_pending_count += attempt_count;
+      if (!may_have_succeeded(*call, *call->action)) continue;
+      if (call->action == ClaimAction::kRenew) {
+        max_renewal_count += attempt_count;
+      } else {
+        ++(call->unchanged_since ? max_renewal_count : max_change_count);  // A renewal confirms a pending take.
+      }
+      // A repeated release or finish stores nothing.
+      if (call->won && (call->action == ClaimAction::kTake || call->action == ClaimAction::kRenew)) ++min_count;
     }
-    int64_t checkpoint_count = 0;
-    int64_t timely_count = 0;       // Any other step could have had the same number and stamp.
-    int64_t consecutive_count = 0;  // Their numbers are never late.
-    for (const StoredEvent& event : events_) {
-      if (!is_own_checkpoint(event)) continue;
-      const client::StepNumber number = std::stoull(event.operation_id.substr(event.operation_id.rfind('/') + 1));
-      ++checkpoint_count;
-      if (event.timestamp <= client::compute_max_anchor_time(number)) ++timely_count;
-      if (number <= client::kLastConsecutiveStep) ++consecutive_count;
-    }
-    if (consecutive_count > condition_count || timely_count > condition_count + delay_count ||
-        checkpoint_count > condition_count + delay_count + call_count) {
-      report_violation(fmt::format("checkpoints: the calls do not explain checkpoint_count={} for", checkpoint_count),
-                       *calls_.front());
+    const int64_t change_count =
+        count_events({ClaimEventType::kTake, ClaimEventType::kRelease, ClaimEventType::kFinish});
+    const int64_t renewal_count = count_events({ClaimEventType::kRenewal});
+    if (change_count > max_change_count || renewal_count > max_renewal_count ||
+        count_events({ClaimEventType::kPendingTake}) > max_pending_count)
+      report_violation("refused means absent: there are more events than calls for", *calls_.front());
+    if (history_.has_final_replay && !history_.may_lose_data && change_count + renewal_count < min_count)
+      report_violation("durable: there are fewer events than successful calls for", *calls_.front());
+  }
+
+  void check_result_events() {
+    for (const LeaseCall* call : calls_) {
+      if (!call->result_kind) continue;
+      const int64_t event_count =
+          std::ranges::count_if(events_, [&](const StoredEvent& event) { return is_result_event(event, *call); });
+      const bool is_result = finished_ != nullptr && finished_->result == call->payload;
+      const bool must_be_stored = is_result && history_.has_final_replay && !history_.may_lose_data;
+      if (event_count > (finished_ == nullptr || is_result ? 1 : 0) || (must_be_stored && event_count == 0))
+        report_violation(fmt::format("one result: the story has {} result events of", event_count), *call);
     }
   }
 
@@ -201,11 +218,9 @@ std::string describe_call(const LeaseCall& call) {
                      status.timestamp, status.expires_at.value_or(Timestamp()));
 }
 
-bool is_claim_step(const StoredEvent& event, const LeaseCall& call) {
-  if (event.content.kind != "claim" || event.story != call.story) return false;
-  std::string prefix = client::format_step_id(call.operation_id, 1);
-  prefix.pop_back();
-  return event.operation_id == call.operation_id || event.operation_id.starts_with(prefix);
+bool may_have_stored_event(const LeaseCall& call, const StoredEvent& event) {
+  return is_claim_event(event, call) ||
+         (may_have_succeeded(call, ClaimAction::kFinish) && is_result_event(event, call));
 }
 
 std::vector<std::string> check_leases(const History& history, const std::set<StoredEvent>& events) {

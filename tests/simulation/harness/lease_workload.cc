@@ -42,7 +42,10 @@ void LeaseWorkload::start_random_call() {
   request.generation = winner.status.value().generation;
   request.action = random_.draw_bool(0.75) ? ClaimAction::kRenew
                                            : random_.draw_choice({ClaimAction::kRelease, ClaimAction::kFinish});
-  if (request.action == ClaimAction::kFinish) request.payload = fmt::format("result-{}", calls_.size());
+  if (request.action == ClaimAction::kFinish) {
+    request.payload = fmt::format("result-{}", calls_.size());
+    if (random_.draw_bool()) request.result_kind = "result";
+  }
   const bool is_long = request.action == ClaimAction::kRenew && random_.draw_bool(0.1);
   start_operation(std::move(request), is_long ? random_.draw_integer(10, 50) : 0);
 }
@@ -55,6 +58,7 @@ void LeaseWorkload::start_take(LeaseCall request) {
   if (random_.draw_bool()) {
     request.unchanged_since = client_.seen_through;
     if (random_.draw_bool(0.7)) request.kinds = {random_.draw_choice({"launch", "probe"})};
+    if (random_.draw_bool(0.3)) request.run_ids = {random_.draw_choice({"run-1", "run-2"})};
   }
   start_operation(std::move(request));
 }
@@ -69,10 +73,13 @@ void LeaseWorkload::start_operation(LeaseCall request, size_t renewal_count) {
                                     .unchanged_since = call.unchanged_since,
                                     .kinds = call.kinds,
                                     .payload = call.payload,
-                                    .timeout = call.timeout}};
-  operations_[call.index] = std::make_shared<ClaimOperation>(
+                                    .timeout = call.timeout,
+                                    .run_ids = call.run_ids},
+                                   call.result_kind};
+  operations_[call.index] = std::make_shared<ClaimCall>(
       client_.session, claim_request,
       [this, &call, request = std::move(request), renewal_count](const ClaimResult& result) {
+        call.superseded_count = std::static_pointer_cast<ClaimCall>(operations_.at(call.index))->get_superseded_count();
         if (result) {
           call.status = *result;
           call.won = result->won;
@@ -87,15 +94,18 @@ void LeaseWorkload::start_operation(LeaseCall request, size_t renewal_count) {
 
 void LeaseWorkload::start_listing(LeaseCall request) {
   LeaseCall& call = record_call(std::move(request));
-  operations_[call.index] = std::make_shared<ClaimListing>(client_.session, call.story, std::vector{call.operation_id},
-                                                           2s, [this, &call](const ClaimListResult& statuses) {
-                                                             if (statuses) {
-                                                               call.status = statuses->front();
-                                                             } else {
-                                                               call.error = statuses.error();
-                                                             }
-                                                             finish_call(call);
-                                                           });
+  const auto on_listed = [this, &call](const ClaimListResult& statuses) {
+    if (statuses) {
+      const auto status = std::ranges::find(*statuses, call.operation_id, &ClaimStatus::operation_id);
+      call.status = status != statuses->end() ? *status : ClaimStatus{.operation_id = call.operation_id};
+    } else {
+      call.error = statuses.error();
+    }
+    finish_call(call);
+  };
+  const auto claim_ids = random_.draw_bool(0.7) ? std::optional(std::vector{call.operation_id}) : std::nullopt;
+  operations_[call.index] = std::make_shared<ClaimListing>(client_.session, call.story, claim_ids,
+                                                           ClaimListOptions{.timeout = 2s}, on_listed);
 }
 
 LeaseCall& LeaseWorkload::record_call(LeaseCall request) {

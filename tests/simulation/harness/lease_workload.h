@@ -3,7 +3,8 @@
 #include <map>
 #include <memory>
 
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
+#include "client/claims/claim_listing.h"
 #include "simulation/harness/client_context.h"
 
 namespace storylog::simulation {

@@ -1,6 +1,5 @@
 #include "simulation/harness/recorded_read.h"
 
-#include "client/claims/claim_step.h"
 #include "client/read/scan/event_selector.h"
 #include "core/coverage.h"
 #include "core/logging.h"
@@ -109,8 +108,10 @@ void RecordedRead::handle_error(const Error& error) {
 void RecordedRead::record_event(const Event& event) {
   if (event.provisional) STORYLOG_COVER("workload.provisional_event");
   EventContent content{std::string(event.kind), std::string(event.run_id), compute_hash64(event.payload)};
-  if (const auto step = client::decode_step(event); step && step->is_checkpoint)
-    content.checkpointed_claim = step->claim_id;
+  if (const std::optional<ClaimEvent> claim_event = decode_claim_event(event)) {
+    content.claim_event_type = claim_event->type;
+    content.claim_id = claim_event->record.id;
+  }
   call_.events.push_back(
       {.event = {event.timestamp, std::string(event.story), std::string(event.operation_id), std::move(content)},
        .is_provisional = event.provisional,

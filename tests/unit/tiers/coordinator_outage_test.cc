@@ -1,7 +1,7 @@
 // A client whose cached layout has a removed shard continues while the coordinators are unreachable.
 #include <gtest/gtest-spi.h>
 
-#include "client/claims/claim_operation.h"
+#include "client/claims/claim_call.h"
 #include "client/read/range_reader.h"
 #include "schema/admin_messages.h"
 #include "schema/read_messages.h"
@@ -92,8 +92,8 @@ TEST_F(CoordinatorOutageTest, ClaimReplacesARemovedShard) {
   start_outage();
   for (const std::string owner : {"first", "second"}) {
     std::optional<ClaimResult> result;
-    const ClaimOperation operation(*client_, {kStoryPath, {"job", owner}},
-                                   [&](ClaimResult claim) { result.emplace(std::move(claim)); });
+    const ClaimCall operation(*client_, {kStoryPath, {"job", owner}},
+                              [&](ClaimResult claim) { result.emplace(std::move(claim)); });
     simulator_.run_until([&] { return result.has_value(); });
     ASSERT_TRUE(result.value()) << result->error().message;
     EXPECT_EQ(result.value()->won, owner == "first");

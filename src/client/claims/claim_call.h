@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/claims/id_owner_call.h"
+#include "client/claims/payload_reader.h"
+#include "schema/claim_messages.h"
+
+namespace storylog {
+
+struct ClaimRequest {
+  std::string story_path;
+  ClaimHolder holder;  // A take ignores the generation.
+  ClaimAction action = ClaimAction::kTake;
+  ClaimOptions options{};  // A renewal uses the lease, and a finish has its result as the payload.
+  std::optional<std::string> result_kind{};
+  bool reads_payloads = true;  // Otherwise the status lacks the payload and the result.
+};
+
+ClaimRequest make_update_request(std::string story_path, ClaimHolder holder, ClaimUpdate update);
+
+// Takes, renews, releases or finishes a claim. The leader decides; see docs/internals/claims.md.
+//
+// Invariant: unless the call ends in kOutcomeUnknown, it has changed the claim only if its result has `won`.
+class ClaimCall {
+ public:
+  // Destruction is allowed inside `callback`.
+  ClaimCall(Session& session, ClaimRequest request, ClaimCallback callback);
+
+  // Makes a pending call end soon, without waiting for replies.
+  void cancel_claim();
+  // For the callback. Absent if no leader has decided the call.
+  const std::optional<ChangeClaimReply>& get_reply() const { return reply_; }
+  // For the callback: how many attempts to earlier leaders are unanswered. Each may have stored a renewal too.
+  size_t get_superseded_count() const { return superseded_count_; }
+
+ private:
+  void start_call();
+  void send_change();
+  ChangeClaimRequest make_attempt(const client::IdOwnerCall::Target& target);
+  void handle_reply(Result<ChangeClaimReply> reply);
+  bool may_hide_earlier_success(const ChangeClaimReply& reply) const;
+  void report_status(const ChangeClaimReply& reply);
+  void handle_error(const Error& error);
+  void report_unknown_outcome(const std::string& cause);
+  void fail_claim(Error error);
+  void finish_claim(ClaimResult result);
+
+  Session& session_;
+  const std::string story_path_;
+  const Duration timeout_;
+  const bool reads_payloads_;
+  ClaimCallback callback_;
+  ChangeClaimRequest change_;
+  MonotonicTime start_time_;
+  MonotonicTime deadline_;
+  std::unique_ptr<client::IdOwnerCall> call_;
+  std::optional<ChangeClaimReply> reply_;
+  size_t superseded_count_ = 0;
+  Claim claim_;
+  client::PayloadReader payloads_;
+  CallbackScope scope_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <utility>
+
+#include "client/session.h"
+
+namespace storylog::client {
+
+// Sends a request to the leader of a story's id owner, its shard with hash 0, and follows failovers, handoffs and the
+// story's recreation. Destruction is allowed inside the callback, and ends the retries.
+//
+// Invariant: the reply that it yields is from the last shard and epoch to which it has sent an attempt. That leader's
+// log has every effect that an earlier attempt will ever have.
+class IdOwnerCall {
+ public:
+  struct Target {
+    ShardReference shard;
+    Epoch epoch;
+
+    bool operator==(const Target&) const = default;
+  };
+
+  IdOwnerCall(Session& session, std::string story_path, bool creates_story, MonotonicTime deadline);
+
+  // `make_request` runs for each attempt, once get_layout is valid. The result has no rejection. Call it once.
+  template <typename Request, typename Reply = typename Request::Reply>
+  void start_call(std::function<Request(const Target&)> make_request, Callback<Reply> callback) {
+    const auto shared_callback = std::make_shared<Callback<Reply>>(std::move(callback));
+    report_error_ = [shared_callback](Error error) { (*shared_callback)(std::move(error)); };
+    send_attempt_ = [&rpc_client = session_.get_rpc_client(), shared_callback, make_request = std::move(make_request)](
+                        const Target& target, const Address& address, Duration timeout, bool is_forwarded,
+                        ErasedRequest::AttemptHandler handler) {
+      Request request = make_request(target);
+      request.partition = target.shard.partition;
+      request.shard = target.shard.id;
+      request.allows_forwarding = is_forwarded;
+      ErasedRequest::send_request(rpc_client, address, request, timeout, shared_callback, std::move(handler));
+    };
+    resolve_story();
+  }
+
+  const StoryLayout& get_layout() const { return layout_; }
+  // The call has failed because the story does not exist: with kDataLoss if a recovery may have lost it, and otherwise
+  // with kNotFound.
+  bool is_story_missing() const { return is_story_missing_; }
+  bool has_unanswered_attempt() const { return superseded_count_ + unanswered_count_ > 0; }
+  // Returns how many attempts to earlier shards or epochs are unanswered.
+  size_t get_superseded_count() const { return superseded_count_; }
+
+ private:
+  void resolve_story();
+  void check_missing_story();
+  void adopt_layout(const StoryLayout& layout);
+  void call_shard(const ShardReference& shard);
+  void send_attempt(const Address& address, bool is_forwarded, const ErasedRequest::AttemptHandler& on_failure);
+  void handle_attempt(const Target& target, const Result<const Rejection*>& result, const Task& complete,
+                      const ErasedRequest::AttemptHandler& on_failure);
+  void handle_shard_end(const ShardEnd& end);
+  void wait_for_new_story();
+  void refresh_layout();
+  void handle_timeout(const Error& error);
+  void stop_attempts();
+  void fail_call(Error error);
+
+  Session& session_;
+  const std::string story_path_;
+  const bool creates_story_;
+  const MonotonicTime deadline_;
+  std::function<void(const Target&, const Address&, Duration, bool, ErasedRequest::AttemptHandler)> send_attempt_;
+  std::function<void(Error)> report_error_;
+  StoryLayout layout_;
+  Target target_;
+  std::set<ShardId> visited_shards_;
+  size_t unanswered_count_ = 0;  // Of the attempts to `target_`.
+  size_t superseded_count_ = 0;
+  bool is_story_missing_ = false;
+  MonotonicTime next_refresh_time_;
+  std::optional<Error> timeout_error_;  // Set while the call only waits for the replies to its last attempts.
+  std::unique_ptr<Timer> timer_;
+  CallbackScope shard_scope_;  // Of the retries at `target_.shard`.
+  CallbackScope scope_;
+};
+
+}  // namespace storylog::client

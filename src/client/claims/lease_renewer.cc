@@ -1,0 +1,71 @@
+#include "client/claims/lease_renewer.h"
+
+#include <algorithm>
+
+#include "client/read/shared_read_state.h"
+
+namespace storylog {
+namespace {
+
+constexpr int kRenewalsPerLease = 3;
+constexpr Duration kMinRenewalInterval = 10ms;
+constexpr Duration kMinCallTimeout = 1s;
+constexpr Duration kMaxCallTimeout = 10s;
+constexpr Duration kMaxRetryDelay = 250ms;
+
+}  // namespace
+
+LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end)
+    : session_(session),
+      story_path_(std::move(story_path)),
+      holder_(std::move(holder)),
+      on_end_(std::move(on_end)),
+      timer_(session.get_runtime().create_timer()) {
+  renew_lease();
+}
+
+void LeaseRenewer::renew_lease() {
+  call_time_ = session_.get_runtime().get_monotonic_time();
+  const Duration timeout = std::clamp(lease_.value_or(0ns) / kRenewalsPerLease, kMinCallTimeout, kMaxCallTimeout);
+  call_.emplace(session_,
+                ClaimRequest{.story_path = story_path_,
+                             .holder = holder_,
+                             .action = ClaimAction::kRenew,
+                             .options = {.timeout = timeout},
+                             .reads_payloads = false},
+                std::bind_front(&LeaseRenewer::handle_renewal, this));
+}
+
+void LeaseRenewer::handle_renewal(const ClaimResult& result) {
+  if (result) {
+    const std::optional<ReportedClaim>& claim = call_.value().get_reply().value().claim;
+    lease_ = claim ? claim->record.lease : std::nullopt;
+    if (!lease_) return finish_renewals({});
+    renewal_time_ = call_time_;
+    const Duration interval = std::max(*lease_ / kRenewalsPerLease, kMinRenewalInterval);
+    return timer_->start(session_.get_time_until(renewal_time_ + interval), [this] { renew_lease(); });
+  }
+  const Error& error = result.error();
+  if (error.code == ErrorCode::kLeaseLost) return finish_renewals(has_holder_ended_claim() ? Result<void>() : error);
+  const bool pauses_lease =
+      is_retryable(error.code) || error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kQuotaExceeded;
+  // Any other refusal, such as that of a revoked token, concerns only this holder, whose lease goes on running.
+  if (!pauses_lease && (!lease_ || session_.get_time_until(renewal_time_ + *lease_) == 0ns))
+    return finish_renewals(error);
+  const Duration interval = std::clamp(lease_.value_or(kMinCallTimeout) / 10, kMinRenewalInterval, kMaxRetryDelay);
+  timer_->start(session_.get_time_until(call_time_ + interval), [this] { renew_lease(); });
+}
+
+bool LeaseRenewer::has_holder_ended_claim() const {
+  if (session_.get_read_state().claims.ended_holders.find({story_path_, holder_.operation_id, holder_.generation}))
+    return true;
+  const std::optional<ChangeClaimReply>& reply = call_.value().get_reply();
+  if (!reply || !reply->claim) return false;
+  const ClaimRecord& record = reply->claim->record;
+  return record.owner == holder_.owner && record.generation == holder_.generation &&
+         (record.phase == ClaimPhase::kReleased || record.phase == ClaimPhase::kFinished);
+}
+
+void LeaseRenewer::finish_renewals(Result<void> result) { std::exchange(on_end_, {})(std::move(result)); }
+
+}  // namespace storylog

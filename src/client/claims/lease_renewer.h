@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "client/claims/claim_call.h"
+
+namespace storylog {
+
+// Renews a claim at once, and then after each third of its lease. It retries for as long as the cluster is unavailable,
+// because a lease pauses while no renewal can be stored.
+class LeaseRenewer {
+ public:
+  // `on_end` gets success once the holder has released or finished the claim, and at once if the claim has no lease. It
+  // gets kLeaseLost after a takeover, and any other refusal that lasts until the lease has ended. Destruction is
+  // allowed inside it.
+  LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end);
+
+ private:
+  void renew_lease();
+  void handle_renewal(const ClaimResult& result);
+  bool has_holder_ended_claim() const;
+  void finish_renewals(Result<void> result);
+
+  Session& session_;
+  const std::string story_path_;
+  const ClaimHolder holder_;
+  Callback<void> on_end_;
+  std::optional<Duration> lease_;  // Of the last successful renewal.
+  MonotonicTime call_time_;
+  MonotonicTime renewal_time_;  // When the last successful renewal began.
+  std::optional<ClaimCall> call_;
+  std::unique_ptr<Timer> timer_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,82 @@
+#include "client/claims/payload_reader.h"
+
+#include <algorithm>
+
+#include "client/read/shared_read_state.h"
+
+namespace storylog::client {
+
+void PayloadReader::add_payload(const std::string& operation_id, Timestamp timestamp,
+                                std::optional<std::string> payload) {
+  known_payloads_[{operation_id, timestamp}] = std::move(payload);
+}
+
+void PayloadReader::add_status(ClaimStatus& status, const ClaimRecord& record, Timestamp expired_through) {
+  if (status.state == ClaimState::kFree) return;
+  if (!record.payload_id.empty() && record.taken_at >= expired_through)
+    request_payload({record.payload_id, record.taken_at}, {&status, &status.payload});
+  if (!record.result_id.empty()) request_payload({record.result_id, record.finished_at}, {&status, &status.result});
+}
+
+void PayloadReader::request_payload(const EventKey& key, Destination destination) {
+  if (const auto known = known_payloads_.find(key); known != known_payloads_.end()) {
+    *destination.field = known->second;
+    cache_payload(key, known->second);
+  } else if (const auto* cached =
+                 session_.get_read_state().claims.payloads.find({story_path_, key.first, key.second})) {
+    *destination.field = *cached;
+  } else {
+    missing_payloads_.emplace(key, destination);
+  }
+}
+
+void PayloadReader::cache_payload(const EventKey& key, const std::optional<std::string>& payload) {
+  constexpr size_t kEntryBytes = 512;
+  session_.get_read_state().claims.payloads.insert({story_path_, key.first, key.second}, payload,
+                                                   kEntryBytes + (payload ? payload->size() : 0));
+}
+
+void PayloadReader::read_payloads(Duration timeout, Task on_done) {
+  known_payloads_.clear();
+  if (missing_payloads_.empty()) return on_done();
+  on_done_ = std::move(on_done);
+  std::vector<std::string> operation_ids;
+  Timestamp start = Timestamp::max();
+  Timestamp end;
+  for (const auto& [key, destination] : missing_payloads_) {
+    if (operation_ids.empty() || operation_ids.back() != key.first) operation_ids.push_back(key.first);
+    start = std::min(start, key.second);
+    end = std::max(end, key.second + 1ns);
+  }
+  reader_ = std::make_unique<ClaimEventReader>(
+      session_, story_path_,
+      ReplayOptions{.start = start, .end = end, .timeout = timeout, .operation_ids = std::move(operation_ids)},
+      std::bind_front(&PayloadReader::handle_event, this), std::bind_front(&PayloadReader::finish_read, this));
+}
+
+void PayloadReader::cancel_read() {
+  if (on_done_) finish_read(Error{ErrorCode::kUnavailable, "the read was cancelled"});
+}
+
+void PayloadReader::handle_event(const Event& event) {
+  const EventKey key(event.operation_id, event.timestamp);
+  const std::optional<ClaimEvent> decoded = decode_claim_event(event);
+  if (!decoded) return;
+  const auto [first, last] = missing_payloads_.equal_range(key);
+  for (auto missing = first; missing != last; ++missing) *missing->second.field = decoded->payload;
+  missing_payloads_.erase(first, last);
+  cache_payload(key, decoded->payload);
+}
+
+void PayloadReader::finish_read(const Result<std::vector<LostRange>>& lost_ranges) {
+  for (const auto& [key, destination] : missing_payloads_) {
+    const auto contains_event = [time = key.second](const LostRange& range) {
+      return range.start <= time && time < range.end;
+    };
+    if (!lost_ranges || std::ranges::any_of(*lost_ranges, contains_event)) destination.status->complete = false;
+  }
+  reader_.reset();
+  std::exchange(on_done_, {})();
+}
+
+}  // namespace storylog::client
