@@ -38,3 +38,12 @@ A release by the holder, followed at once by another owner's take, looks like a 
 
 `storylog run` does not use `PR_SET_PDEATHSIG`, which kills only the direct child and would leave a launcher's workers running without a lease. A forked watchdog leads
 the command's process group, and kills the group when its pipe to `run` closes. HTTP has no keep-alive: a half-open connection of a dead host would renew forever.
+
+## Fenced writers
+
+The fence lives in `StoryWriter`, so the buffered writer, the spool's sender and `spool flush` share it. A sender without a usable bound sends nothing, instead of
+collecting deferrals, each of which would start a watch for a new route. After `LEASE_LOST` it still sends every event, with the leader's time as the deadline,
+because only the storing shard can say whether an unanswered attempt has stored one.
+
+The spool's header names the holder. That alone was not enough: a reader reconstructs a lost header from the segments, and would have sent a replaced owner's events
+unfenced. Each segment therefore repeats the holder in a frame.

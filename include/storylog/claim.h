@@ -81,6 +81,8 @@ struct ClaimHolder {
   uint64_t generation = 0;
   // If set, must equal ClaimStatus::timestamp.
   std::optional<Timestamp> timestamp{};
+
+  bool operator==(const ClaimHolder&) const = default;
 };
 
 enum class ClaimAction : uint8_t { kTake, kRenew, kRelease, kFinish };

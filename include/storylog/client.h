@@ -51,6 +51,9 @@ struct WriterOptions {
   std::optional<std::string> spool_directory{};
   // Above this size of unsent events, append blocks for up to `timeout`, and then fails with kOverloaded.
   uint64_t max_spool_bytes = uint64_t{1} << 30;
+  // Stores no event after another call has won this claim, and fails it with kLeaseLost instead. The claim needs a
+  // lease, and the events take no timestamp.
+  std::optional<ClaimHolder> claim{};
 };
 
 struct SpoolFlushOptions {

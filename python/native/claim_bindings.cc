@@ -14,7 +14,6 @@ using TextList = std::vector<std::string>;
 using ClaimFields = std::tuple<std::optional<int64_t>, OptionalText, TextList, std::string, OptionalText, int64_t,
                                TextList, std::string, uint64_t>;
 using UpdateFields = std::tuple<uint8_t, std::optional<int64_t>, OptionalText, int64_t, OptionalText>;
-using HolderFields = std::tuple<std::string, std::string, uint64_t, std::optional<int64_t>>;
 using ListFields = std::tuple<TextList, std::optional<uint64_t>, std::string, int64_t>;
 
 ClaimOptions make_options(const ClaimFields& fields) {
@@ -42,11 +41,6 @@ ClaimListOptions make_list_options(const ListFields& fields) {
   return {get_value_or_raise(parse_claim_states(states)), limit, after, Duration(timeout_ns)};
 }
 
-ClaimHolder make_holder(const HolderFields& fields) {
-  const auto& [operation_id, owner, generation, timestamp_ns] = fields;
-  return {operation_id, owner, generation, timestamp_ns ? std::optional(make_timestamp(*timestamp_ns)) : std::nullopt};
-}
-
 py::object convert_text(const std::string& text) { return text.empty() ? py::object(py::none()) : py::str(text); }
 py::object convert_bytes(const OptionalText& bytes) { return bytes ? py::bytes(*bytes) : py::object(py::none()); }
 
@@ -63,6 +57,11 @@ py::tuple convert_status(const ClaimStatus& status) {
 }
 
 }  // namespace
+
+ClaimHolder make_holder(const HolderFields& fields) {
+  const auto& [operation_id, owner, generation, timestamp_ns] = fields;
+  return {operation_id, owner, generation, timestamp_ns ? std::optional(make_timestamp(*timestamp_ns)) : std::nullopt};
+}
 
 py::object convert_value(const Claim& claim) {
   return convert_status(claim) + py::make_tuple(claim.won, claim.stale, claim.pool_full);

@@ -180,9 +180,10 @@ void bind_story(py::module_& module) {
   py::class_<Story, EventSource>(module, "Story")
       .def("writer",
            [](const Story& story, bool is_ordered, int64_t timeout_ns, size_t max_buffered_bytes,
-              std::optional<std::string> spool_directory, uint64_t max_spool_bytes) {
-             return story.writer(
-                 {is_ordered, Duration(timeout_ns), max_buffered_bytes, std::move(spool_directory), max_spool_bytes});
+              std::optional<std::string> spool_directory, uint64_t max_spool_bytes,
+              const std::optional<HolderFields>& claim) {
+             return story.writer({is_ordered, Duration(timeout_ns), max_buffered_bytes, std::move(spool_directory),
+                                  max_spool_bytes, claim ? std::optional(make_holder(*claim)) : std::nullopt});
            })
       .def("append",
            [](const Story& story, const EventFields& fields, int64_t timeout_ns) {

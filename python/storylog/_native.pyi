@@ -87,6 +87,7 @@ class Story(EventSource):
         max_buffered_bytes: int,
         spool_directory: bytes | None,
         max_spool_bytes: int,
+        claim: HolderFields | None,
         /,
     ) -> Writer: ...
     def append(self, event: EventFields, timeout_ns: int, /) -> Acknowledgement: ...

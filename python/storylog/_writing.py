@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from . import _native
 from ._arguments import Duration, convert_duration, convert_event
 from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, FilePath
+from .claims import WriterClaim, convert_holder
 from .errors import InvalidArgumentError, OutcomeUnknownError
 from .results import FailedEvent, SpoolFlushReport
 
@@ -17,12 +18,15 @@ def open_writer(
     max_buffered_bytes: int,
     spool_directory: FilePath | None,
     max_spool_bytes: int,
+    claim: WriterClaim | None,
 ) -> _native.Writer:
     if not 0 <= max_spool_bytes < 1 << 63:
         raise InvalidArgumentError(f"max_spool_bytes={max_spool_bytes!r} is not between 0 and 2**63")
     directory = None if spool_directory is None else os.fsencode(spool_directory)
     timeout_ns = convert_duration("timeout", timeout)
-    writer = story.writer(ordered, timeout_ns, max_buffered_bytes, directory, int(max_spool_bytes))
+    writer = story.writer(
+        ordered, timeout_ns, max_buffered_bytes, directory, int(max_spool_bytes), convert_holder(claim)
+    )
     writer.check_spool()
     return writer
 

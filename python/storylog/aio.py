@@ -31,6 +31,7 @@ from ._reading import (
     convert_filters_to_lists,
     make_replay_result,
 )
+from .claims import WriterClaim
 from .errors import ExpiredError, merge_failed_events
 from .results import Acknowledgement, Event, EventBatch, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 
@@ -245,10 +246,11 @@ class Story(EventSource, StoryClaims):
         max_buffered_bytes: int = _arguments.DEFAULT_MAX_BUFFERED_BYTES,
         spool_directory: FilePath | None = None,
         max_spool_bytes: int = _arguments.DEFAULT_MAX_SPOOL_BYTES,
+        claim: WriterClaim | None = None,
     ) -> Writer:
         """Return a buffered writer."""
         writer = _writing.open_writer(
-            self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes
+            self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes, claim
         )
         return Writer(self._dispatcher, writer, _writing.has_spool(spool_directory))
 

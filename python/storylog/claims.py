@@ -188,6 +188,19 @@ def validate_holder(holder: HolderFields) -> HolderFields:
     return holder
 
 
+WriterClaim: TypeAlias = BaseClaim[Any] | tuple[str, str, int]
+
+
+def convert_holder(claim: WriterClaim | None) -> HolderFields | None:
+    if claim is None:
+        return None
+    if isinstance(claim, BaseClaim):
+        return claim._get_holding_caller()[1]
+    if not isinstance(claim, tuple) or len(claim) != 3:
+        raise InvalidArgumentError(f"claim={claim!r} is neither a Claim nor (operation_id, owner, generation)")
+    return validate_holder((*claim, None))
+
+
 def convert_ids(operation_ids: str | Iterable[str] | None) -> list[str] | None:
     return None if operation_ids is None else convert_text_list(operation_ids)
 

@@ -28,7 +28,7 @@ from ._reading import (
     make_replay_result,
 )
 from .admin import Admin
-from .claims import StoryClaims
+from .claims import StoryClaims, WriterClaim
 from .errors import ExpiredError, merge_failed_events
 from .results import Acknowledgement, Event, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 
@@ -193,14 +193,17 @@ class Story(EventSource, StoryClaims):
         max_buffered_bytes: int = DEFAULT_MAX_BUFFERED_BYTES,
         spool_directory: FilePath | None = None,
         max_spool_bytes: int = DEFAULT_MAX_SPOOL_BYTES,
+        claim: WriterClaim | None = None,
     ) -> Writer:
         """Return a buffered writer. With `ordered`, each run id's keeper-stamped events keep their call order.
 
         With `spool_directory` (default: STORYLOG_SPOOL_DIRECTORY; "" for none), up to `max_spool_bytes` of events stay
         on disk until they are stored, and so survive an outage and the end of the process.
+
+        With `claim`, a won Claim or (operation_id, owner, generation), no event is stored after a takeover.
         """
         writer = _writing.open_writer(
-            self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes
+            self._story, ordered, timeout, max_buffered_bytes, spool_directory, max_spool_bytes, claim
         )
         return Writer(self._connection, writer, _writing.has_spool(spool_directory))
 

@@ -34,7 +34,8 @@ void append_escaped_utf8(std::string& output, std::string_view valid_text) {
 }
 
 ExitStatus get_exit_status(ErrorCode code) {
-  if (code == ErrorCode::kOutsideAcceptanceWindow || code == ErrorCode::kOperationIdConflict) {
+  if (code == ErrorCode::kOutsideAcceptanceWindow || code == ErrorCode::kOperationIdConflict ||
+      code == ErrorCode::kLeaseLost) {
     return ExitStatus::kRefused;
   }
   return code == ErrorCode::kOutcomeUnknown ? ExitStatus::kOutcomeUnknown : ExitStatus::kError;

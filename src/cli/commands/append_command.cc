@@ -26,6 +26,9 @@ struct AppendArguments {
   bool is_unordered = false;
   std::optional<std::string> spool_directory;
   uint64_t max_spool_bytes = WriterOptions().max_spool_bytes;
+  std::optional<std::string> claim_id;
+  std::optional<std::string> owner;
+  std::optional<uint64_t> generation;
 };
 
 // "now" asks for a keeper stamp. Other relative times refer to this host's clock.
@@ -50,7 +53,7 @@ void cancel_appends_after_interrupt(const std::stop_token& stop_token, const Cli
   client.begin_close(Duration::zero(), [] {});
 }
 
-AppendResult append_through_spool(const Writer& writer, const NewEvent& event) {
+AppendResult append_through_writer(const Writer& writer, const NewEvent& event) {
   const auto result = std::make_shared<std::promise<AppendResult>>();
   std::future<AppendResult> future = result->get_future();
   writer.append(event, [result](AppendResult value) { result->set_value(std::move(value)); });
@@ -64,6 +67,12 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   }
   if (arguments.file && (arguments.operation_id || arguments.timestamp)) {
     return output.report_usage_error("with --file, set operation_id and timestamp in each line, not as options");
+  }
+  std::optional<ClaimHolder> claim;
+  if (arguments.claim_id && arguments.owner && arguments.generation) {
+    claim = {*arguments.claim_id, *arguments.owner, *arguments.generation};
+  } else if (arguments.claim_id || arguments.owner || arguments.generation) {
+    return output.report_usage_error("--claim, --owner and --generation must be set together");
   }
   const Result<std::optional<Timestamp>> timestamp = parse_event_timestamp(arguments.timestamp);
   if (!timestamp) return output.report_usage_error("--timestamp: " + timestamp.error().message);
@@ -79,7 +88,8 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   const Writer writer = story.writer({.is_ordered = !arguments.is_unordered,
                                       .timeout = arguments.timeout,
                                       .spool_directory = arguments.spool_directory,
-                                      .max_spool_bytes = arguments.max_spool_bytes});
+                                      .max_spool_bytes = arguments.max_spool_bytes,
+                                      .claim = claim});
   if (const Result<void> opened = writer.check_spool(); !opened) return output.report_error(opened.error());
   ExitStatus status = ExitStatus::kSuccess;
   if (arguments.file) {
@@ -88,7 +98,7 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   } else {
     const NewEvent event{*arguments.payload, arguments.kind, arguments.run_id, arguments.operation_id, *timestamp};
     const AppendResult result =
-        has_spool ? append_through_spool(writer, event) : story.append(event, arguments.timeout);
+        has_spool || claim ? append_through_writer(writer, event) : story.append(event, arguments.timeout);
     status = write_append_result(result, std::nullopt, has_spool, output);
   }
   // Refused credentials leave the events in the spool, but are not an outage.
@@ -115,6 +125,9 @@ void declare_append_command(Command& root) {
   command.add_option("--spool-directory", arguments.spool_directory,
                      "Keeps the events there during an outage (default: STORYLOG_SPOOL_DIRECTORY)");
   command.add_option("--max-spool-bytes", arguments.max_spool_bytes, "Limit of the story's unsent events in the spool");
+  command.add_option("--claim", arguments.claim_id, "Store no event after another call has won the claim with this id");
+  command.add_option("--owner", arguments.owner, "The owner that won --claim");
+  command.add_option("--generation", arguments.generation, "The generation that the owner won");
   command.add_connection_options(arguments.connection);
 }
 

@@ -25,6 +25,7 @@ ChangeClaimRequest make_change(ClaimRequest request) {
           .pool_limit = options.limit,
           .generation = request.holder.generation,
           .taken_at = request.holder.timestamp,
+          .requests_bound = request.requests_bound,
           .result_kind = std::move(request.result_kind)};
 }
 

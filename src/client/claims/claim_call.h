@@ -16,7 +16,8 @@ struct ClaimRequest {
   ClaimAction action = ClaimAction::kTake;
   ClaimOptions options{};  // A renewal uses the lease, and a finish has its result as the payload.
   std::optional<std::string> result_kind{};
-  bool reads_payloads = true;  // Otherwise the status lacks the payload and the result.
+  bool reads_payloads = true;   // Otherwise the status lacks the payload and the result.
+  bool requests_bound = false;  // See ChangeClaimRequest.
 };
 
 ClaimRequest make_update_request(std::string story_path, ClaimHolder holder, ClaimUpdate update);

@@ -66,7 +66,8 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,
-                                     .on_attempt = [this](Timestamp stamp) { record_attempt(stamp); }};
+                                     .on_attempt = [this](Timestamp stamp) { record_attempt(stamp); },
+                                     .claim = log_.get_claim()};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});

@@ -27,6 +27,22 @@ constexpr size_t kClaimSizeOffset = 56;
 constexpr std::string_view kFrameMagic = "\xf5SEV";
 constexpr size_t kFrameHeaderBytes = 8;
 constexpr std::string_view kHorizonKind = "horizon";
+constexpr std::string_view kClaimFrameKind = "claim";
+
+// Of an encoded claim.
+constexpr size_t kTakeTimestampOffset = 8;
+constexpr size_t kClaimIdSizeOffset = 16;
+constexpr size_t kClaimIdOffset = 18;
+
+std::optional<ClaimHolder> decode_spool_claim(std::string_view bytes) {
+  if (bytes.size() < kClaimIdOffset) return std::nullopt;
+  const size_t owner_offset = kClaimIdOffset + load_value<uint16_t>(&bytes[kClaimIdSizeOffset]);
+  if (owner_offset > bytes.size()) return std::nullopt;
+  const auto timestamp = load_value<Timestamp>(&bytes[kTakeTimestampOffset]);
+  return ClaimHolder{std::string(bytes.substr(kClaimIdOffset, owner_offset - kClaimIdOffset)),
+                     std::string(bytes.substr(owner_offset)), load_value<uint64_t>(bytes.data()),
+                     timestamp == Timestamp() ? std::nullopt : std::optional(timestamp)};
+}
 
 size_t get_story_path_offset(uint8_t version) {
   if (version == 1) return kSyncedOffsetOffset;
@@ -70,12 +86,21 @@ std::optional<EventView> decode_frame(std::string_view bytes, uint64_t offset) {
 
 }  // namespace
 
+std::string encode_spool_claim(const std::optional<ClaimHolder>& claim) {
+  if (!claim) return {};
+  const Timestamp timestamp = claim->timestamp.value_or(Timestamp());
+  const auto id_size_bytes = static_cast<uint16_t>(claim->operation_id.size());
+  return fmt::format("{}{}{}{}{}", view_bytes(claim->generation), view_bytes(timestamp), view_bytes(id_size_bytes),
+                     claim->operation_id, claim->owner);
+}
+
 std::string encode_spool_header(const SpoolHeader& header) {
-  constexpr uint16_t kClaimSizeBytes = 0;
+  const std::string claim = encode_spool_claim(header.claim);
+  const auto claim_size_bytes = static_cast<uint16_t>(claim.size());
   const std::string body =
-      fmt::format("{}{}{}{}{}{}{}", view_bytes(header.story.value), view_bytes(header.sent_offset),
+      fmt::format("{}{}{}{}{}{}{}{}", view_bytes(header.story.value), view_bytes(header.sent_offset),
                   view_bytes(header.synced_offset), view_bytes(header.id_horizon), view_bytes(header.attempt_limit),
-                  view_bytes(kClaimSizeBytes), header.story_path);
+                  view_bytes(claim_size_bytes), claim, header.story_path);
   return fmt::format("{}{}{}{}", kHeaderMagic, view_bytes(kFormatVersion),
                      view_bytes(compute_header_checksum(body, kFormatVersion)), body);
 }
@@ -98,8 +123,13 @@ Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
   // Earlier versions recorded no attempts, so their events take a horizon when they are next sent.
   header.attempt_limit = version > 2 ? load_value<uint64_t>(&bytes[kAttemptLimitOffset]) : 0;
   if (version > 2) header.id_horizon = load_value<Timestamp>(&bytes[kIdHorizonOffset]);
-  if (version > 2 && load_value<uint16_t>(&bytes[kClaimSizeOffset]) != 0)
-    return Error{ErrorCode::kInvalidArgument, "the spool is fenced by a claim, which this release cannot check"};
+  if (const size_t claim_size_bytes = version > 2 ? load_value<uint16_t>(&bytes[kClaimSizeOffset]) : 0;
+      claim_size_bytes > 0) {
+    if (claim_size_bytes <= header.story_path.size())
+      header.claim = decode_spool_claim(std::string_view(header.story_path).substr(0, claim_size_bytes));
+    if (!header.claim) return Error{ErrorCode::kInvalidArgument, "the spool header has an invalid claim"};
+    header.story_path.erase(0, claim_size_bytes);
+  }
   return header;
 }
 
@@ -141,6 +171,11 @@ void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& f
   encode_spool_frame({.timestamp = kUnstamped, .payload = payload}, offset, frame);
 }
 
+void encode_claim_frame(const ClaimHolder& claim, uint64_t offset, std::string& frame) {
+  encode_spool_frame({.timestamp = kUnstamped, .kind = kClaimFrameKind, .payload = encode_spool_claim(claim)}, offset,
+                     frame);
+}
+
 void encode_horizon_frame(Timestamp retry_horizon, uint64_t offset, std::string& frame) {
   encode_spool_frame({.timestamp = retry_horizon, .kind = kHorizonKind}, offset, frame);
 }
@@ -156,6 +191,8 @@ SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset) {
       const uint64_t end_offset = chunk.end_offset - rest.size();
       if (is_horizon_record(*event)) {
         horizon_frame = {{}, offset, end_offset, event->timestamp};
+      } else if (event->operation_id.empty() && event->kind == kClaimFrameKind) {
+        chunk.claim = decode_spool_claim(event->payload);
       } else if (is_story_record(*event)) {
         chunk.story = {std::string(event->payload.substr(sizeof(uint64_t))),
                        StoryId{load_value<uint64_t>(event->payload.data())}};

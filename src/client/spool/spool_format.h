@@ -10,6 +10,7 @@
 #include "core/event_record.h"
 #include "core/identifiers.h"
 #include "core/units.h"
+#include "storylog/claim.h"
 
 namespace storylog::client {
 
@@ -26,10 +27,13 @@ struct SpoolHeader {
   uint64_t synced_offset = 0;  // Every unsent byte below it is on the disk.
   Timestamp id_horizon;  // No sender has given an event above `sent_offset` a keeper stamp below it. Zero if unknown.
   uint64_t attempt_limit = kNoAttemptLimit;  // No sender has sent an event above it.
+  std::optional<ClaimHolder> claim{};        // Every sender fences the events with it.
 
   bool operator==(const SpoolHeader&) const = default;
 };
 
+// Returns an empty string without `claim`.
+std::string encode_spool_claim(const std::optional<ClaimHolder>& claim);
 std::string encode_spool_header(const SpoolHeader& header);
 // Fails with kDataLoss for damage, and with kInvalidArgument for the header of a newer release.
 Result<SpoolHeader> decode_spool_header(std::string_view bytes);
@@ -58,14 +62,16 @@ struct SpoolChunk {
   SharedBytes bytes;  // Owns the events.
   std::vector<SpooledEvent> events;
   uint64_t end_offset = 0;
-  size_t damaged_bytes = 0;         // They belong to no valid frame, and exclude `torn_bytes`.
-  size_t torn_bytes = 0;            // Of a last frame that lacks its end.
-  std::optional<SpoolStory> story;  // Of the story frame, with which a segment starts.
+  size_t damaged_bytes = 0;          // They belong to no valid frame, and exclude `torn_bytes`.
+  size_t torn_bytes = 0;             // Of a last frame that lacks its end.
+  std::optional<SpoolStory> story;   // Of the story frame, with which a segment starts.
+  std::optional<ClaimHolder> claim;  // Of the claim frame, which follows it in a fenced log.
 };
 
 // Replaces the content of `frame`. `offset` is the frame's position in its log.
 void encode_spool_frame(const EventView& event, uint64_t offset, std::string& frame);
 void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& frame);
+void encode_claim_frame(const ClaimHolder& claim, uint64_t offset, std::string& frame);
 // The horizon applies to the event of the next frame.
 void encode_horizon_frame(Timestamp retry_horizon, uint64_t offset, std::string& frame);
 // Safe on any input. Decoding resumes at the first valid frame after damage.

@@ -213,7 +213,9 @@ class SpoolLister {
       Result<std::string> bytes = read_file_start(
           fmt::format("{}/{}.{:016x}{}", directory_, files.name, offset, kSpoolSegmentSuffix), kMaxStoryRecordBytes);
       if (!bytes) continue;
-      if (auto story = decode_spool_frames(SharedBytes(std::move(*bytes)), offset).story) stories.push_back(*story);
+      const SpoolChunk chunk = decode_spool_frames(SharedBytes(std::move(*bytes)), offset);
+      if (chunk.story) stories.push_back(*chunk.story);
+      if (chunk.claim) files.header.claim = chunk.claim;
     }
     for (const SpoolStory& story : stories) {
       if (!files.name.starts_with(get_spool_name_prefix(story.path))) continue;

@@ -68,10 +68,11 @@ Timestamp estimate_id_horizon(uint64_t sequence) {
   return Timestamp(Duration(std::min<uint64_t>(sequence, INT64_MAX))) - kDefaultIdLookback;
 }
 
-SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence)
+SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence,
+                   std::optional<ClaimHolder> claim)
     : directory_(std::move(directory)),
       has_ended_(false),
-      header_{.story_path = std::move(story_path)},
+      header_{.story_path = std::move(story_path), .claim = std::move(claim)},
       refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
       sequence_(previous_sequence) {}
 
@@ -101,7 +102,8 @@ SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
 
 std::shared_ptr<SpoolLog> SpoolLog::create_successor(uint64_t previous_sequence) const {
   const std::lock_guard lock(mutex_);
-  auto successor = std::make_shared<SpoolLog>(directory_, header_.story_path, std::max(sequence_, previous_sequence));
+  auto successor =
+      std::make_shared<SpoolLog>(directory_, header_.story_path, std::max(sequence_, previous_sequence), header_.claim);
   successor->header_.story = header_.story;
   successor->sent_offset_ = successor->end_offset_ = end_offset_.load();
   return successor;
@@ -403,6 +405,10 @@ Result<void> SpoolLog::append_event(const EventView& event, Timestamp retry_hori
   if (!open_segment_) {
     if (auto created = create_segment(); !created) return created;
     encode_story_frame({header_.story_path, header_.story}, end_offset_, leading_frames);
+    if (header_.claim) {
+      encode_claim_frame(*header_.claim, end_offset_ + leading_frames.size(), frame_);
+      leading_frames += frame_;
+    }
   }
   if (retry_horizon != kNoIdHorizon) {
     encode_horizon_frame(retry_horizon, end_offset_ + leading_frames.size(), frame_);

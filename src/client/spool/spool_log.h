@@ -58,7 +58,8 @@ class SpoolLog {
   };
 
   // The log of a new writer, which has no files before append_event. Its name sorts after `previous_sequence`.
-  SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence);
+  SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence,
+           std::optional<ClaimHolder> claim = std::nullopt);
   // The log of a writer that has ended. Call try_acquire before sending it.
   SpoolLog(std::string directory, const EndedLogFiles& files);
 
@@ -78,6 +79,7 @@ class SpoolLog {
 
   const std::string& get_directory() const { return directory_; }
   const std::string& get_story_path() const { return header_.story_path; }
+  const std::optional<ClaimHolder>& get_claim() const { return header_.claim; }
   StoryId get_story_id() const;
   std::string get_header_path() const;
   const std::string& get_refusal_path() const { return refusal_file_.get_path(); }

@@ -7,6 +7,7 @@
 #include "client/write/append_outcome.h"
 #include "core/logging.h"
 #include "core/names.h"
+#include "schema/claim_messages.h"
 
 namespace storylog {
 namespace {
@@ -145,11 +146,15 @@ SpoolBuffer::~SpoolBuffer() { loop_->release_object(id_); }
 
 Result<void> SpoolBuffer::open_directory() {
   Result<void> usable = validate_story_path(story_path_);
+  if (const auto& claim = options_.claim; usable && claim)
+    usable =
+        validate_claim_change({.action = ClaimAction::kRenew, .claim_id = claim->operation_id, .owner = claim->owner});
   if (usable) usable = client::create_spool_directory(directory_);
   Result<client::SpoolListing> listing = usable ? client::list_spool(directory_, story_path_) : usable.error();
   if (!listing) return open_result_ = listing.error();
   for (const Error& error : listing->errors) handle_skipped_data(error);
-  last_log_ = log_ = std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence);
+  last_log_ = log_ =
+      std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence, options_.claim);
   return queue_backlog(*listing);
 }
 

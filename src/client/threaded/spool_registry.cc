@@ -19,7 +19,8 @@ std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<Cli
   // The process may change its working directory. open_directory reports the empty path that a failure returns.
   std::error_code error;
   const std::string path = std::filesystem::absolute(directory, error);
-  const std::pair key((std::filesystem::path(path) / "").lexically_normal().string(), story_path);
+  const std::tuple key((std::filesystem::path(path) / "").lexically_normal().string(), story_path,
+                       encode_spool_claim(options.claim));
   const SignalDeferral deferral;
   const std::lock_guard lock(mutex_);
   if (auto buffer = buffers_[key].lock()) {

@@ -169,7 +169,8 @@ StoryWriter& WriteBuffer::get_writer() {
   const StoryWriterOptions options{.is_ordered = options_.is_ordered,
                                    .waits_for_tick = waits_for_tick_,
                                    .on_failure = on_failure,
-                                   .should_stop = should_stop};
+                                   .should_stop = should_stop,
+                                   .claim = options_.claim};
   writer_ = &loop_->get_or_create_object<StoryWriter>(id_, story_path_, options);
   return *writer_;
 }

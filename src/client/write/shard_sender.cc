@@ -113,7 +113,7 @@ MonotonicTime ShardSender::get_send_time(const AppendBatch& batch) const {
 
 void ShardSender::send_batches() {
   if (is_recovering_) finish_recovery();
-  if (is_recovering_ || batches_.size() == in_flight_count_ || owner_.is_stopped()) return;
+  if (is_recovering_ || batches_.size() == in_flight_count_ || !owner_.prepare_requests()) return;
   // Requests are ordered only on one connection, so the target changes only when none is in flight.
   if (in_flight_count_ > 0 && target_.is_outdated()) return;
   if (!target_.refresh_target()) {
@@ -174,9 +174,8 @@ bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
 
 void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
   STORYLOG_CHECK(batch.sequence == 0 && !is_recovering_ && !shard_end_, "batch={} cannot be sent in order", batch.id);
-  AppendRequest request = owner_.create_request(shard_);
+  AppendRequest request = owner_.create_request(shard_, batch.delivery.deadline.cluster_time);
   request.previous_sequence = in_flight_count_ > 0 ? last_sequence_ : 0;
-  request.deadline = batch.delivery.deadline.cluster_time;
   request.min_timestamp = session_.get_min_timestamp();
   // A recent bound lets try_raise_id_horizon succeed if this attempt is unanswered.
   if (!is_clock_suspect_)
@@ -404,8 +403,9 @@ void ShardSender::expire_batches(MonotonicTime now) {
 }
 
 Error ShardSender::make_timeout_error() const {
-  const Error cause = last_error_.value_or(
-      make_error(ErrorCode::kUnavailable, "no reply from keeper {} before the deadline", target_.get_address()));
+  const Error cause = (last_error_ ? last_error_ : owner_.get_wait_cause())
+                          .value_or(make_error(ErrorCode::kUnavailable, "no reply from keeper {} before the deadline",
+                                               target_.get_address()));
   return make_error(cause.code, "the append timed out: {}", cause.message);
 }
 

@@ -21,11 +21,15 @@ class ShardSender {
    public:
     virtual ~Owner() = default;
 
-    // Returns a request to `shard` with the writer's id, its next sequence number and the id owner.
-    virtual AppendRequest create_request(const ShardDescriptor& shard) = 0;
+    // Returns a request to `shard` with the writer's id, its next sequence number, the id owner, and `deadline` or an
+    // earlier one.
+    virtual AppendRequest create_request(const ShardDescriptor& shard, Timestamp deadline) = 0;
     // Returns the tick of the last reply that was passed to handle_outcomes.
     virtual Duration get_tick() const = 0;
-    virtual bool is_stopped() const = 0;  // No further request may be sent.
+    // Returns whether the unsent batches may be sent now. Otherwise the owner calls send_batches once they may.
+    virtual bool prepare_requests() = 0;
+    // Returns why prepare_requests fails, if that can make events time out.
+    virtual std::optional<Error> get_wait_cause() const = 0;
     // Precedes each request. It must not use a sender.
     virtual void handle_attempt(const DeliveryState& delivery) = 0;
     // The outcomes of `reply` cover exactly the events of `batch`, and none is a refusal or a deferral. `timeout_error`

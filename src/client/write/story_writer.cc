@@ -4,6 +4,7 @@
 #include <utility>
 #include <vector>
 
+#include "client/claims/writer_fence.h"
 #include "client/write/append_outcome.h"
 #include "client/write/run_sequencer.h"
 #include "client/write/shard_map.h"
@@ -58,7 +59,9 @@ class StoryWriter::Implementation final : ShardSender::Owner {
         runtime_(session.get_runtime()),
         story_path_(std::move(story_path)),
         options_(std::move(options)),
-        writer_id_{runtime_.generate_random()} {}
+        writer_id_{runtime_.generate_random()} {
+    if (options_.claim) fence_.emplace(session_, story_path_, *options_.claim, [this] { schedule_step(); });
+  }
 
   Duration get_timeout() const { return options_.timeout; }
   size_t get_pending_bytes() const { return pending_bytes_; }
@@ -83,6 +86,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                          .reports_failure = reports_failure,
                          .retry_horizon = retry_horizon};
     pending_bytes_ += append.size_bytes;
+    if (fence_ && !append.is_keeper_stamped)
+      return fail_append(append, view, {ErrorCode::kInvalidArgument, "a writer with a claim takes no timestamp"}, {});
     if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
     schedule_step();
@@ -249,6 +254,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void adopt_layout(const StoryLayout& layout) {
+    if (fence_ && story_id_ != layout.story.id) fence_->discard_bound();
     story_id_ = layout.story.id;
     id_lookback_ = compute_id_lookback(layout, session_.estimate_cluster_time());
     shard_map_.emplace(layout.shards);
@@ -338,9 +344,11 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     }
   }
 
-  AppendRequest create_request(const ShardDescriptor& shard) override {
+  AppendRequest create_request(const ShardDescriptor& shard, Timestamp deadline) override {
     AppendRequest request{
         .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
+    request.deadline = deadline;
+    if (fence_) fence_->restrict_request(request);
     request.waits_for_reopening = options_.waits_for_reopening;
     if (shard.routes_by_writer && !shard.hash_range.contains(0))
       request.id_owner = shard_map_->find_shard(0).get_reference();
@@ -348,7 +356,18 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   Duration get_tick() const override { return tick_; }
-  bool is_stopped() const override { return is_stopped_; }
+
+  bool prepare_requests() override {
+    if (fence_ && !is_stopped_) fence_->refresh_bound();
+    return !is_stopped_ && (!fence_ || fence_->can_send());
+  }
+
+  std::optional<Error> get_wait_cause() const override {
+    if (!fence_ || fence_->can_send()) return std::nullopt;
+    const auto& error = fence_->get_last_error();
+    return make_error(ErrorCode::kUnavailable, "claim {:?} was not renewed: {}", options_.claim.value().operation_id,
+                      error ? error->message : "its leader has not answered");
+  }
 
   void handle_attempt(const DeliveryState& delivery) override {
     if (options_.on_attempt) options_.on_attempt(delivery.get_lowest_stamp());
@@ -396,8 +415,9 @@ class StoryWriter::Implementation final : ShardSender::Owner {
           apply_outcome(*append, *record, AppendStatus::kTimestampTooLate, timestamp, reply, batch.delivery);
         } else {
           // The passed deadline excludes the unanswered attempts too.
-          finish_answered_append(*append, *record, AppendError{timeout_error.value(), std::move(append->operation_id)},
-                                 reply, batch.delivery);
+          const Error& error = fence_ && fence_->get_refusal() ? fence_->get_refusal().value() : timeout_error.value();
+          finish_answered_append(*append, *record, AppendError{error, std::move(append->operation_id)}, reply,
+                                 batch.delivery);
         }
         if (has_failure) ++record;  // Otherwise no record is needed, which saves a cache miss per event.
       }
@@ -482,6 +502,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   std::unique_ptr<Timer> layout_timer_;
   std::vector<HeldEvent> unresolved_events_;
 
+  std::optional<client::WriterFence> fence_;
   client::RunSequencer sequencer_;
   std::map<ShardId, ShardSender> senders_;
   std::vector<FinishedAppend> finished_appends_;

@@ -7,6 +7,7 @@
 #include "client/session.h"
 #include "client/write/append_batch.h"
 #include "core/event_record.h"
+#include "storylog/claim.h"
 #include "storylog/event.h"
 
 namespace storylog {
@@ -28,6 +29,7 @@ struct StoryWriterOptions {
   bool waits_for_reopening = false;  // See AppendRequest.
   // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`. It must not use the writer.
   std::function<void(Timestamp lowest_stamp)> on_attempt;
+  std::optional<ClaimHolder> claim{};  // See WriterOptions.
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.
