@@ -22,7 +22,7 @@ install(DIRECTORY include/storylog DESTINATION include)
 install(FILES ${client_archive} DESTINATION lib)
 install(FILES cmake/storylog-config.cmake ${PROJECT_BINARY_DIR}/storylog-config-version.cmake
         DESTINATION lib/cmake/storylog)
-install(DIRECTORY deploy/ DESTINATION share/storylog PATTERN debian EXCLUDE)
+install(DIRECTORY deploy/ DESTINATION share/storylog USE_SOURCE_PERMISSIONS PATTERN debian EXCLUDE)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/storylog)
 install(DIRECTORY docs examples journal DESTINATION share/doc/storylog PATTERN __pycache__ EXCLUDE)
 # The manual links to the deployment files and the headers by their paths in the source tree.

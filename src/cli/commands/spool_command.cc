@@ -1,3 +1,7 @@
+#include <filesystem>
+#include <set>
+#include <thread>
+
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "client/threaded/spool_registry.h"
@@ -5,11 +9,43 @@
 namespace storylog::cli {
 namespace {
 
+constexpr Duration kWatchInterval = std::chrono::seconds(1);
+
 struct SpoolFlushArguments {
   ConnectionArguments connection;
   std::optional<std::string> directory;
   SpoolFlushOptions options;
+  bool is_watching = false;
 };
+
+void write_report(const SpoolFlushReport& report, Output& output) {
+  output.write_result(
+      {{"stored_count", report.stored_count},
+       {"duplicate_count", report.duplicate_count},
+       {"refused_count", report.refused_count},
+       {"running_writer_count", report.running_writer_count}},
+      fmt::format("{} events stored, {} already stored, {} refused; {} running writers skipped", report.stored_count,
+                  report.duplicate_count, report.refused_count, report.running_writer_count));
+}
+
+// Ends only by a signal, which is safe at any time. It prints an error once for as long as that error lasts.
+[[noreturn]] void watch_spool(const Client& client, const std::string& directory, const SpoolFlushOptions& options,
+                              Output& output) {
+  for (std::set<std::string> previous_messages;; std::this_thread::sleep_for(kWatchInterval)) {
+    // The first writer creates the directory.
+    if (std::error_code error; !std::filesystem::exists(directory, error) && !error) continue;
+    const Result<SpoolFlushReport> report = client.flush_spool(directory, options);
+    std::set<std::string> messages;
+    for (const Error& error : report ? report->errors : std::vector{report.error()}) {
+      if (messages.insert(error.message).second && !previous_messages.contains(error.message))
+        output.report_error(error);
+    }
+    previous_messages = std::move(messages);
+    if (report && report->stored_count + report->duplicate_count + report->refused_count > 0)
+      write_report(*report, output);
+    output.flush();
+  }
+}
 
 ExitStatus run_spool_flush(const SpoolFlushArguments& arguments, Output& output) {
   const std::string directory = client::select_spool_directory(arguments.directory);
@@ -17,17 +53,12 @@ ExitStatus run_spool_flush(const SpoolFlushArguments& arguments, Output& output)
   const Result<Client> client =
       connect_client(arguments.connection, arguments.options.timeout, /*requires_reply=*/false);
   if (!client) return output.report_error(client.error());
+  if (arguments.is_watching) watch_spool(*client, directory, arguments.options, output);
   const Result<SpoolFlushReport> report = client->flush_spool(directory, arguments.options);
   if (!report) return output.report_error(report.error());
   ExitStatus status = ExitStatus::kSuccess;
   for (const Error& error : report->errors) status = std::max(status, output.report_error(error));
-  output.write_result(
-      {{"stored_count", report->stored_count},
-       {"duplicate_count", report->duplicate_count},
-       {"refused_count", report->refused_count},
-       {"running_writer_count", report->running_writer_count}},
-      fmt::format("{} events stored, {} already stored, {} refused; {} running writers skipped", report->stored_count,
-                  report->duplicate_count, report->refused_count, report->running_writer_count));
+  write_report(*report, output);
   return status;
 }
 
@@ -39,6 +70,7 @@ void declare_spool_command(Command& root) {
   command.add_option("--timeout", arguments.options.timeout, "How long to retry without progress");
   command.add_flag("--force", arguments.options.force,
                    "Also send events whose story was deleted or belongs to another cluster");
+  command.add_flag("--watch", arguments.is_watching, "Keep running, and send the events of each writer that ends");
   command.add_connection_options(arguments.connection);
 }
 

@@ -1,0 +1,72 @@
+"""`storylog spool flush --watch`, and the systemd unit and Slurm epilog that send a killed job's last events."""
+
+import getpass
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import storylog
+from support.cli import BUILD_DIRECTORY
+
+DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
+PROGRAM = BUILD_DIRECTORY / "bin/storylog"
+JOB = """
+import os, signal, sys, storylog
+writer = storylog.connect(sys.argv[1]).story(sys.argv[2]).writer(spool_directory=sys.argv[3])
+writer.append(sys.argv[4], kind="crash")
+os.kill(os.getpid(), signal.SIGKILL)
+"""
+
+
+def run_killed_job(story, directory, payload):
+    """The job reaches no cluster, so its event stays in the spool."""
+    environment = os.environ | {"PYTHONPATH": str(Path(storylog.__file__).parents[1])}
+    with socket.socket() as unused_port:
+        unused_port.bind(("127.0.0.1", 0))
+        command = [
+            sys.executable,
+            "-c",
+            JOB,
+            f"127.0.0.1:{unused_port.getsockname()[1]}",
+            story.path,
+            directory,
+            payload,
+        ]
+        assert subprocess.call(command, env=environment) == -signal.SIGKILL
+
+
+def test_watcher_sends_the_events_of_each_killed_job(shared_cluster, story, tmp_path):
+    unit = (DEPLOY_DIRECTORY / "systemd/storylog-spool@.service").read_text()
+    (arguments,) = [line.split()[1:] for line in unit.splitlines() if line.startswith("ExecStart=")]
+    directory = tmp_path / "created-by-the-job"
+    environment = {"STORYLOG_ENDPOINT": shared_cluster.endpoint, "STORYLOG_SPOOL_DIRECTORY": str(directory)}
+    with subprocess.Popen([PROGRAM, *arguments], env=environment, stdout=subprocess.PIPE) as watcher:
+        try:
+            for payload in ("first", "second"):
+                run_killed_job(story, directory, payload)
+                assert json.loads(watcher.stdout.readline())["stored_count"] == 1
+        finally:
+            watcher.terminate()
+    assert [event.payload for event in story.replay().events] == [b"first", b"second"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("setpriv"), reason="an epilog runs as root, with setpriv")
+def test_epilog_sends_the_events_and_always_succeeds(shared_cluster, story, tmp_path):
+    script = (DEPLOY_DIRECTORY / "slurm/storylog-epilog").read_text()
+    script = script.replace("/var/tmp/", f"{tmp_path}/").replace("/etc/storylog/", f"{tmp_path}/")
+    user = getpass.getuser()
+    environment = {"SLURM_JOB_USER": user, "SLURM_JOB_UID": "0", "SLURM_JOB_GID": "0"}
+    environment["PATH"] = f"{PROGRAM.parent}:/usr/bin:/bin"
+    run_killed_job(story, tmp_path / f"storylog-spool-{user}", "crash")
+    (tmp_path / "spool.env").write_text("STORYLOG_ENDPOINT=\n")
+    subprocess.run(["sh", "-c", script], env=environment, check=True)
+    (tmp_path / f"spool-{user}.env").write_text(f"STORYLOG_ENDPOINT={shared_cluster.endpoint}\n")
+    subprocess.run(["sh", "-c", script], env=environment, check=True)
+    assert [event.payload for event in story.replay().events] == [b"crash"]
