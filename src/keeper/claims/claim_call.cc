@@ -70,10 +70,11 @@ bool ClaimCall::require_status(bool is_needed) {
   return false;
 }
 
-bool ClaimCall::require_ids() {
+bool ClaimCall::require_ids(bool needs_claim_id) {
   const StoredShard& shard = store_.get_shard();
   std::vector operation_ids = {format_finish_id(request_.claim_id)};
-  if (!is_generated_id(request_.claim_id)) operation_ids.push_back(request_.claim_id);
+  if (needs_claim_id && !std::exchange(checks_claim_id_, true)) ids_.reset();
+  if (checks_claim_id_ && !is_generated_id(request_.claim_id)) operation_ids.push_back(request_.claim_id);
   if (!ids_) ids_.emplace(leader_.partition, shard, operation_ids, on_progress_);
   const Result<bool> is_checked = ids_->advance_check(shard, store_.get_summary().expired_through);
   if (!is_checked) {
@@ -98,7 +99,7 @@ bool ClaimCall::require_record() {
     const Duration lead = request_.requests_bound && record->phase == ClaimPhase::kFinished ? kMaxStampBoundLead : 0s;
     return require_status(store_.may_have_expired(record->updated_at, lead));
   }
-  if (!require_ids()) return false;
+  if (!require_ids(/*needs_claim_id=*/true)) return false;
   const StoredShard& shard = store_.get_shard();
   const IdRecord* finish = ids_.value().find_original(shard, kFinishIdIndex);
   if (finish != nullptr && finish->timestamp != lookup_.foreign_finish_at) {
@@ -175,7 +176,8 @@ void ClaimCall::decide_change() {
   }
   if (!require_retention(current)) return;
   if (request_.action != ClaimAction::kTake) {
-    if ((request_.action != ClaimAction::kFinish || require_ids()) && require_storage()) store_update();
+    if ((request_.action != ClaimAction::kFinish || require_ids(/*needs_claim_id=*/false)) && require_storage())
+      store_update();
   } else if (request_.unchanged_since && stage_ == Stage::kDeciding) {
     check_condition();
   } else if (require_storage()) {

@@ -49,7 +49,7 @@ class ClaimCall {
   bool require_table();
   // Fetches the cutoff and the retention, unless `is_needed` is false or the call has tried already.
   bool require_status(bool is_needed);
-  bool require_ids();
+  bool require_ids(bool needs_claim_id);
   bool require_record();
   void read_event(const std::string& operation_id, Timestamp timestamp);
   void handle_event(const std::string& operation_id, Timestamp timestamp, const ClaimEventRead::Outcome& outcome);
@@ -83,6 +83,7 @@ class ClaimCall {
   bool has_requested_status_ = false;
   std::optional<Duration> retention_;  // If a coordinator has answered.
   std::optional<ClaimIdCheck> ids_;    // The finish id, and then the claim's id unless that has the generated form.
+  bool checks_claim_id_ = false;       // A finish does not, since that lookup would need a merger.
   Lookup lookup_;
   Timestamp unchanged_through_;
   ClaimRecord pending_record_;  // From kPending on.
