@@ -1,5 +1,6 @@
 #include "client/claims/claim_call.h"
 
+#include "client/claims/claim_listing.h"
 #include "client/read/shared_read_state.h"
 #include "client/write/append_outcome.h"
 #include "core/names.h"
@@ -50,9 +51,12 @@ ClaimCall::ClaimCall(Session& session, ClaimRequest request, ClaimCallback callb
   session_.get_runtime().post_task(scope_.bind([this] { start_call(); }));
 }
 
+ClaimCall::~ClaimCall() = default;
+
 void ClaimCall::cancel_claim() {
   session_.get_runtime().post_task(scope_.bind([this] {
     if (!callback_) return;
+    if (std::exchange(listing_, nullptr)) return fail_claim(reply_.value().error.value());
     reply_ ? payloads_.cancel_read() : handle_error({ErrorCode::kUnavailable, "the claim was cancelled"});
   }));
 }
@@ -101,6 +105,7 @@ void ClaimCall::handle_reply(Result<ChangeClaimReply> reply) {
       session_.get_time_until(deadline_) > timeout_ / 2)
     return send_change();
   reply_ = *std::move(reply);
+  if (error.code == ErrorCode::kDataLoss && change_.action == ClaimAction::kTake) return find_surviving_owner(error);
   if (reply_->verdict < ClaimVerdict::kApplied || reply_->verdict >= ClaimVerdict::kFailed) return fail_claim(error);
   report_status(*reply_);
 }
@@ -115,6 +120,15 @@ bool ClaimCall::may_hide_earlier_success(const ChangeClaimReply& reply) const {
   const ClaimRecord& record = reply.claim->record;
   if (change_.action == ClaimAction::kTake) return record.generation > 1 && record.taken_at > change_.min_timestamp;
   return change_.action != ClaimAction::kFinish && record.updated_at > change_.min_timestamp;
+}
+
+// The leader decides no change until an operator accepts the loss, but a take that would lose needs none.
+void ClaimCall::find_surviving_owner(const Error& loss) {
+  const ClaimListOptions options{.states = {ClaimState::kHeld, ClaimState::kFinished}, .timeout = timeout_};
+  listing_ = std::make_unique<ClaimListing>(
+      session_, story_path_, std::vector{change_.claim_id}, options, [this, loss](const ClaimListResult& statuses) {
+        statuses && !statuses->empty() ? finish_claim(Claim{statuses->front()}) : fail_claim(loss);
+      });
 }
 
 void ClaimCall::report_status(const ChangeClaimReply& reply) {

@@ -10,6 +10,8 @@
 
 namespace storylog {
 
+class ClaimListing;
+
 struct ClaimRequest {
   std::string story_path;
   ClaimHolder holder;  // A take ignores the generation.
@@ -29,6 +31,7 @@ class ClaimCall {
  public:
   // Destruction is allowed inside `callback`.
   ClaimCall(Session& session, ClaimRequest request, ClaimCallback callback);
+  ~ClaimCall();
 
   // Makes a pending call end soon, without waiting for replies.
   void cancel_claim();
@@ -43,6 +46,7 @@ class ClaimCall {
   ChangeClaimRequest make_attempt(const client::IdOwnerCall::Target& target);
   void handle_reply(Result<ChangeClaimReply> reply);
   bool may_hide_earlier_success(const ChangeClaimReply& reply) const;
+  void find_surviving_owner(const Error& loss);
   void report_status(const ChangeClaimReply& reply);
   void handle_error(const Error& error);
   void report_unknown_outcome(const std::string& cause);
@@ -61,6 +65,7 @@ class ClaimCall {
   std::optional<ChangeClaimReply> reply_;
   size_t superseded_count_ = 0;
   Claim claim_;
+  std::unique_ptr<ClaimListing> listing_;
   client::PayloadReader payloads_;
   CallbackScope scope_;
 };
