@@ -39,7 +39,8 @@ def test_campaign_survives_kills_and_an_outage(cluster):
         "STORYLOG_ENDPOINT": cluster.endpoint,
     }
     command = [sys.executable, EXAMPLE_PATH, f"--story={STORY}", f"--lease={LEASE_SECONDS}s"]
-    agents = [subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True) for _ in range(3)]
+    options = {"env": environment, "stdout": subprocess.PIPE, "text": True, "start_new_session": True}
+    agents = [subprocess.Popen(command, **options) for _ in range(3)]
     try:
         with storylog.connect(cluster.endpoint) as client:
             story = client.story(STORY)
@@ -55,7 +56,8 @@ def test_campaign_survives_kills_and_an_outage(cluster):
     finally:
         for agent in agents:
             agent.kill()
-            agent.communicate()
+            agent.wait()
+            agent.stdout.close()
     results = Counter(event.run_id for event in events if event.kind == "result")
     assert set(results.values()) == {1}
     assert Counter(run_id.partition("/")[0] for run_id in results) == {"epochs-1": 9, "epochs-3": 3, "epochs-9": 1}
