@@ -412,7 +412,7 @@ TEST_F(RegistrationTest, RefusesAClaimThatIsRegisteredForAShardWithAnUnpublished
   ASSERT_THAT(call_leader(kFirstPartition, make_registration(kRemote, {"step", "a"})), IsAccepted());
   report_loss(kSecondPartition);
   simulator_.run_for(31s);  // The wait for the publication ends, so the registrations become void.
-  const auto take_claim = [&, call_count = 0](const std::string& claim_id) mutable {
+  auto take_claim = [&, call_count = 0](const std::string& claim_id) mutable {
     return *call_leader(kFirstPartition, ChangeClaimRequest{.partition = kFirstPartition,
                                                             .shard = kOwner.id,
                                                             .epoch = partitions_.at(kFirstPartition).route.epoch,
