@@ -18,6 +18,10 @@ be hidden: the take applied, its lease expired, and another call won before the 
 The call keeps its pending attempts for 250 ms after its timeout, as a writer does, because the leader answers a waiting call at the deadline.
 It reuses `Session::call_leader` for routes, probes and forwarding, and adds only the epoch and the count of unanswered attempts.
 
+Each leader that a call reaches can store its renewal or pending take again. The simulation first allowed one more event per 20 ms of a call, which 6 of about 300 seeds
+exceeded, because a planned handover takes 4 ms. One per unanswered attempt failed 1 seed of 1,000, because a leader that ends its shard rejects a call whose pending take it
+has stored. The checker now allows one per leader that the call has asked, and still one take, release or finish.
+
 ## Listings
 
 | Question | Decision | Reason |

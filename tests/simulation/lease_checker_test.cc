@@ -87,7 +87,7 @@ TEST_F(LeaseCheckerTest, DetectsOutdatedStatus) {
 TEST_F(LeaseCheckerTest, DetectsOneExtraEvent) {
   for (size_t count = 0; count < 30; ++count) add_call(ClaimAction::kRenew, 2).payload.reset();
   for (LeaseCall& call : history.leases) call.return_time = call.call_time;
-  history.leases.back().superseded_count = 1;
+  history.leases.back().leader_count = 2;
   expect_event_limit(0, ClaimEventType::kPendingTake);
   expect_event_limit(31, ClaimEventType::kRenewal);
   expect_event_limit(3, ClaimEventType::kTake);

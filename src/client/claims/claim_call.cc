@@ -169,7 +169,7 @@ void ClaimCall::fail_claim(Error error) {
 }
 
 void ClaimCall::finish_claim(ClaimResult result) {
-  if (call_) superseded_count_ = std::exchange(call_, nullptr)->get_superseded_count();
+  if (call_) leader_count_ = std::exchange(call_, nullptr)->get_leader_count();
   std::exchange(callback_, {})(std::move(result));
 }
 

@@ -37,8 +37,8 @@ class ClaimCall {
   void cancel_claim();
   // For the callback. Absent if no leader has decided the call.
   const std::optional<ChangeClaimReply>& get_reply() const { return reply_; }
-  // For the callback: how many attempts to earlier leaders are unanswered. Each may have stored a renewal too.
-  size_t get_superseded_count() const { return superseded_count_; }
+  // For the callback: how many leaders it has asked. Each may have stored a renewal or a pending take.
+  size_t get_leader_count() const { return leader_count_; }
 
  private:
   void start_call();
@@ -63,7 +63,7 @@ class ClaimCall {
   MonotonicTime deadline_;
   std::unique_ptr<client::IdOwnerCall> call_;
   std::optional<ChangeClaimReply> reply_;
-  size_t superseded_count_ = 0;
+  size_t leader_count_ = 0;
   Claim claim_;
   std::unique_ptr<ClaimListing> listing_;
   client::PayloadReader payloads_;

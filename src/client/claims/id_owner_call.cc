@@ -81,7 +81,10 @@ void IdOwnerCall::call_shard(const ShardReference& shard) {
 void IdOwnerCall::send_attempt(const Address& address, bool is_forwarded,
                                const ErasedRequest::AttemptHandler& on_failure) {
   const Epoch epoch = session_.find_route(target_.shard.partition)->epoch;
-  if (std::exchange(target_.epoch, epoch) != epoch) superseded_count_ += std::exchange(unanswered_count_, 0);
+  if (std::exchange(target_.epoch, epoch) != epoch) {
+    superseded_count_ += std::exchange(unanswered_count_, 0);
+    ++leader_count_;
+  }
   ++unanswered_count_;
   send_attempt_(target_, address, session_.get_time_until(deadline_) + kOutcomeGracePeriod, is_forwarded,
                 [this, observer = scope_.create_observer(), target = target_, on_failure](

@@ -51,6 +51,8 @@ class IdOwnerCall {
   bool has_unanswered_attempt() const { return superseded_count_ + unanswered_count_ > 0; }
   // Returns how many attempts to earlier shards or epochs are unanswered.
   size_t get_superseded_count() const { return superseded_count_; }
+  // Returns to how many pairs of a shard and an epoch it has sent attempts.
+  size_t get_leader_count() const { return leader_count_; }
 
  private:
   void resolve_story();
@@ -78,6 +80,7 @@ class IdOwnerCall {
   std::set<ShardId> visited_shards_;
   size_t unanswered_count_ = 0;  // Of the attempts to `target_`.
   size_t superseded_count_ = 0;
+  size_t leader_count_ = 0;
   bool is_story_missing_ = false;
   MonotonicTime next_refresh_time_;
   std::optional<Error> timeout_error_;  // Set while the call only waits for the replies to its last attempts.

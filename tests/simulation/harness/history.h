@@ -88,7 +88,7 @@ struct LeaseCall {
   std::optional<ClaimStatus> status;
   bool won = false;
   bool stale = false;
-  size_t superseded_count = 0;                                         // See ClaimCall.
+  size_t leader_count = 1;                                             // See ClaimCall.
   Error error{ErrorCode::kOutcomeUnknown, "the call did not return"};  // Applies if there is no status.
 };
 

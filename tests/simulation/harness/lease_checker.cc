@@ -162,9 +162,9 @@ class LeaseChecker {
     int64_t min_count = 0;
     for (const LeaseCall* call : calls_) {
       if (!call->action) continue;
-      // Each new leader stores an unanswered renewal or pending take again.
+      // Each new leader stores an unfinished renewal or pending take again.
       const int64_t attempt_count =
-          call->return_time == Timestamp::max() ? kMaxAttemptCount : 1 + static_cast<int64_t>(call->superseded_count);
+          call->return_time == Timestamp::max() ? kMaxAttemptCount : static_cast<int64_t>(call->leader_count);
       if (call->unchanged_since) max_pending_count += attempt_count;
       if (!may_have_succeeded(*call, *call->action)) continue;
       if (call->action == ClaimAction::kRenew) {
