@@ -16,4 +16,6 @@ winner, so the earlier fix stays. These options were analysed, and none was buil
 | Mergers index the claims of each lost range | It is sound, but needs a new file format and request |
 | Keep lost ranges in the merged tier | Their size on the mergers' disks has no bound, and archived ones would have to be fetched |
 
+**Since 0.5.0** the client scans nothing. The story's first claim call after the acceptance makes its leader replay all claim events once, which still needs the archive. Later calls do not.
+
 **Test.** `ArchivedLostRangeTest.KnownIssueNewClaimSucceedsWithoutTheArchive`. It also checks that the refused call leaves the claim free.
