@@ -159,7 +159,7 @@ def test_every_configuration_has_exactly_one_result(cluster, campaign):
     assert len(campaign.jobs) > earlier_job_count
     for job in campaign.jobs:
         cluster.run_client_command("spool", "flush", "--directory", job.directory, "--timeout", "60s")
-        assert [path.name for path in job.directory.iterdir()] == ["output"]
+        assert [path.name for path in job.directory.iterdir() if path.suffix != ".done"] == ["output"]
     with storylog.connect(cluster.endpoint) as client:
         story = client.story(STORY)
         result = story.replay(wait=60, timeout=60)

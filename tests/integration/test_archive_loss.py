@@ -111,8 +111,8 @@ def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
     wait_until(lambda: f"{STORY} [" in get_problems(cluster))
 
     statuses = cluster.run_client_command("claims", "list", STORY, "launch", "other").records
-    # The held claim is incomplete because the loss of its take hides its payload.
-    assert [(status["state"], status["complete"]) for status in statuses] == [("held", False), ("free", False)]
+    # The loss of the held claim's take hides its payload. The intact id index lacks "other".
+    assert [(status["state"], status["complete"]) for status in statuses] == [("held", False), ("free", True)]
     loser = cluster.run_client_command("claim", STORY, "launch", "--owner=second", expected_status=4).record
     assert loser["owner"] == "first"
     assert cluster.run_client_command("claims", "finish", *holder).record["state"] == "finished"

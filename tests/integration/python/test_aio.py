@@ -27,7 +27,10 @@ def test_concurrent_calls_get_their_own_results(run_with_story):
         )
         claims = await asyncio.gather(*(story.claim("launch", "agent") for _ in range(5)))
         assert sum(claim.won for claim in claims) == 1
+        await story.append("", operation_id="event")
         with pytest.raises(storylog.OperationIdConflictError, match="not a claim"):
+            await story.claim("event", "agent")
+        with pytest.raises(storylog.InvalidArgumentError, match="cannot name a new claim"):
             await story.claim(acks[0].operation_id, "agent")
 
     run_with_story(run_scenario)
