@@ -54,7 +54,9 @@ class LeaseChecker {
     for (const LeaseCall* call : calls_) {
       if (!call->status) continue;
       if (!history_.may_lose_data) check_freshness(*call);
-      if (call->status->expires_at) check_takeover(*call, *call->status, *call->status->expires_at);
+      // After a loss, an incomplete status may be that of a replaced owner, whose lease the leader has started again.
+      const bool may_be_outdated = history_.may_lose_data && !call->status->complete;
+      if (call->status->expires_at && !may_be_outdated) check_takeover(*call, *call->status, *call->status->expires_at);
       if (call->status->state == ClaimState::kFinished) check_result(*call, *call->status);
       if (call->won && call->action != ClaimAction::kTake) check_update(*call, *call->status);
       if (call->stale && history_.has_final_replay && !has_matching_event(*call, Timestamp::max()))

@@ -129,6 +129,7 @@ TEST_F(OverloadPlannerTest, SecondSplitTakesTheWritersFromTheIdOwner) {
   std::vector<PartitionId> partitions;
   for (int index = 5; index >= 0; --index) partitions.push_back(get_led_partition(index).partition);
   record.shards = divide_shard({}, partitions);
+  for (ShardDescriptor& shard : record.shards) shard.routes_by_writer = true;
   record.target_shard_count = partitions.size();
   get_led_partition().busiest_shards.front().shard = record.shards.back();
   for (int index = 1; index <= 5; ++index) {
@@ -149,6 +150,7 @@ TEST_F(OverloadPlannerTest, HalvesAllShardsForSustainedGrowthButNotForAStep) {
   std::vector<PartitionId> partitions(4);
   for (int index = 0; index < 4; ++index) partitions[index] = get_led_partition(index).partition;
   record.shards = divide_shard({}, partitions);
+  for (ShardDescriptor& shard : record.shards) shard.routes_by_writer = true;
   record.target_shard_count = partitions.size();
   const auto set_shard_rates = [&](uint64_t rate) {
     for (int index = 0; index < 4; ++index) {
@@ -215,6 +217,8 @@ TEST_F(OverloadPlannerTest, SplitsForASaturatedLoopOnAMachineThatAllKeepersShare
 TEST_F(OverloadPlannerTest, SplitsOnlyOntoPartitionsWithoutTheStory) {
   StoryRecord& record = add_story(50'000, 400'000);
   for (uint64_t id = 4; id <= 100; ++id) record.shards.push_back({ShardId{id}, PartitionId{id}});
+  for (ShardDescriptor& shard : record.shards) shard.routes_by_writer = true;
+  get_led_partition().busiest_shards.front().shard = record.shards.front();
   record.target_shard_count = record.shards.size();
   const std::vector<HandoffIntent> handoffs = plan_handoffs(1);
   ASSERT_THAT(handoffs, SizeIs(1));
