@@ -51,3 +51,10 @@ because only the storing shard can say whether an unanswered attempt has stored 
 
 The spool's header names the holder. That alone was not enough: a reader reconstructs a lost header from the segments, and would have sent a replaced owner's events
 unfenced. Each segment therefore repeats the holder in a frame.
+
+In 1,000 seeds of `FencedWriterTest`, no event followed a takeover. A few seeds first timed out, because the test had shortened a lease to 1 ms: its bounds end before a request arrives.
+
+## Measurements
+
+`bench/run claim-load --finished 100000 --seconds 10`: one story with 6,000 held and 100,000 finished claims, 600 renewals/s and 900 listings of expired claims per second, from one asyncio
+client, on a local cluster of a shared 32-core machine. In three runs, both calls had a p50 of 2.7 to 2.9 ms and a p99 of 4.2 to 4.3 ms. In 0.4.0, one such listing took over 2 s. A million finished claims were not tried.

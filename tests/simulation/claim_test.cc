@@ -322,7 +322,8 @@ TEST_F(ClaimTest, LeaseOfAConditionalTakeStartsWhenItsRangeIsFinal) {
 
 TEST_F(ClaimTest, EventWithTheTimestampOfATakeCountsIfItIsOrderedBeforeIt) {
   call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}});
-  for (const auto& [probe_id, should_win] : {std::pair("a", false), {"z", true}}) {
+  for (const bool should_win : {false, true}) {
+    const char* probe_id = should_win ? "z" : "a";
     claim_id = fmt::format("m{}", probe_id);
     const ClaimOptions options{.unchanged_since = append_event({}), .kinds = {"probe"}};
     const ClaimResult claim = run_operation(first, {kStory, {claim_id, "first"}, ClaimAction::kTake, options}, [&] {

@@ -85,8 +85,11 @@ TEST_P(FencedWriterTest, NoEventFollowsATakeover) {
       if (random.draw_bool()) append_fenced_event(owner);
     }
   }
-  ASSERT_TRUE(
-      simulator.run_until([&] { return acknowledged_payloads.size() + refused_payloads.size() == sent_count; }));
+  // A lease of 1 ms gives no bound that outlasts a round trip, so that writer's events wait for a takeover.
+  for (; acknowledged_payloads.size() + refused_payloads.size() < sent_count; simulator.run_for(100ms)) {
+    const ClaimResult claim = take_claim(second, "last");
+    ASSERT_TRUE(claim || is_retryable(claim.error().code)) << claim.error().message;
+  }
   simulator.run_for(5s);
 
   uint64_t generation = 0;
