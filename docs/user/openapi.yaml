@@ -95,9 +95,9 @@ paths:
       summary: Look up claims, or list all of them
       parameters:
         - $ref: "#/components/parameters/claim_id"
-        - {name: state, in: query, schema: {type: array, items: &claim_state {enum: [free, held, expired, finished]}}}
-        - {name: limit, in: query, description: Only the first this many claims., schema: {type: integer}}
-        - {name: after, in: query, description: Only higher ids., schema: {type: string}}
+        - $ref: "#/components/parameters/claim_state"
+        - $ref: "#/components/parameters/claim_limit"
+        - $ref: "#/components/parameters/claim_after"
         - $ref: "#/components/parameters/timeout"
       responses:
         "200":
@@ -336,6 +336,10 @@ components:
       in: query
       description: Answers as soon as the cluster is healthy, or after this time.
       schema: {type: string, default: 0s}
+    claim_state:
+      {name: state, in: query, schema: {type: array, items: &claim_state {enum: [free, held, expired, finished]}}}
+    claim_limit: {name: limit, in: query, description: Only the first this many claims., schema: {type: integer}}
+    claim_after: {name: after, in: query, description: Only higher ids., schema: {type: string}}
     claim_id: {name: operation_id, in: query, schema: {type: array, items: {type: string}}}
     kind: {name: kind, in: query, schema: &strings {type: array, items: {type: string}}}
     run_id: {name: run_id, in: query, schema: *strings}
