@@ -51,11 +51,15 @@ ArchiveSource::Steps ArchiveSource::list_extent_steps(std::span<const Extent> ex
   return steps;
 }
 
+Result<std::string> ArchiveSource::read_ranges(Step& step, std::vector<ByteRange> ranges) const {
+  return read_archived_ranges(store_, step.extent.file, convert_to_file_ranges(step.extent, std::move(ranges)),
+                              step.rewritten_file);
+}
+
 Result<ArchiveSource::Steps> ArchiveSource::open_extent(Step& step) const {
   const Extent& extent = step.extent;
-  ByteRange range = extent.level > 0 ? ByteRange{0, extent.bytes.size_bytes} : get_index_range(extent);
-  range.offset += extent.bytes.offset;
-  Result<std::string> bytes = read_archived_ranges(store_, extent.file, {range}, step.rewritten_file);
+  const ByteRange range = extent.level > 0 ? ByteRange{0, extent.bytes.size_bytes} : get_index_range(extent);
+  Result<std::string> bytes = read_ranges(step, {range});
   if (extent.level > 0) {
     const auto decode_bytes = [&] { return bytes ? decode_manifest(story_, *bytes) : bytes.error(); };
     Result<Manifest> manifest = decode_bytes();
@@ -78,15 +82,13 @@ Result<ArchiveSource::Steps> ArchiveSource::open_extent(Step& step) const {
   const Result<SegmentIndex> index = decode_segment_index(*bytes, story_, extent);
   if (!index) return index.error();
   if (const ByteRange table = index->run_table; table.size_bytes > 0 && can_use_run_table(step)) {
-    bytes = read_archived_ranges(store_, extent.file, {{extent.bytes.offset + table.offset, table.size_bytes}},
-                                 step.rewritten_file);
+    bytes = read_ranges(step, {table});
     if (bytes) apply_run_table(step, *bytes);
   }
   Steps steps;
   Timestamp start = step.start;
   for (BlockRead& blocks : plan_block_reads(*index, {query_.start, query_.end, query_.filter, {}, step.targets})) {
     const Timestamp blocks_start = std::exchange(start, blocks.end);
-    for (ByteRange& blocks_range : blocks.ranges) blocks_range.offset += extent.bytes.offset;
     if (blocks.ranges.empty()) continue;
     steps.push_back({blocks_start, extent, std::move(blocks), step.rewritten_file});
     steps.back().targets = step.targets;
@@ -168,11 +170,8 @@ Result<RecordWindow> ArchiveSource::read_blocks(Step& step) const {
   const BlockRead& blocks = step.blocks.value();
   SegmentQuery query = query_;
   query.targets = step.targets;
-  const auto read_bytes = [&](const BlockRead& read) {
-    return read_archived_ranges(store_, step.extent.file, read.ranges, step.rewritten_file);
-  };
   if (!blocks.is_oversized()) {
-    const Result<std::string> bytes = read_bytes(blocks);
+    const Result<std::string> bytes = read_ranges(step, blocks.ranges);
     Result<RecordBuffer> records = bytes ? decode_to_buffer(blocks, *bytes, query) : bytes.error();
     if (!records) return records.error();
     return RecordWindow{std::move(*records)};
@@ -180,7 +179,7 @@ Result<RecordWindow> ArchiveSource::read_blocks(Step& step) const {
   if (!step.decoder) step.decoder = std::make_shared<WindowDecoder>(blocks, query);
   step.decoder->start_window(query.start);
   while (const BlockRead* part = step.decoder->get_next_part()) {
-    const Result<std::string> bytes = read_bytes(*part);
+    const Result<std::string> bytes = read_ranges(step, part->ranges);
     if (auto added = bytes ? step.decoder->add_part(*bytes) : bytes.error(); !added) return added.error();
   }
   return step.decoder->take_window();

@@ -50,6 +50,8 @@ class ArchiveSource : public PageBuffer {
 
   // `extents` must cover the query's part of [start, end).
   Steps list_extent_steps(std::span<const Extent> extents, Timestamp start, Timestamp end) const;
+  // `ranges` are relative to the extent of `step`.
+  Result<std::string> read_ranges(Step& step, std::vector<ByteRange> ranges) const;
   Result<Steps> open_extent(Step& step) const;
   // Sets the step's targets from its extent's `run_table`, if that helps the query.
   void apply_run_table(Step& step, std::string_view run_table) const;

@@ -83,7 +83,7 @@ bool SegmentFetcher::is_saturated() const { return pending_fetch_count_ >= kSatu
 
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
                                  DecodeThread thread, Callback<void> callback) {
-  for (ByteRange& range : ranges) range.offset += extent.bytes.offset;
+  ranges = convert_to_file_ranges(extent, std::move(ranges));
   std::vector<DiskId> sources = extent.is_archived() ? std::vector{kArchiveSource} : extent.holders;
   std::ranges::sort(sources, {}, [this](DiskId disk) {
     return std::tuple(disk == context_.self.disk, directory_.is_live(disk), disk);

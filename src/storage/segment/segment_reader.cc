@@ -134,6 +134,11 @@ std::string_view get_section(std::string_view bytes, ByteRange range) {
   return bytes.substr(std::min(range.offset, bytes.size()), range.size_bytes);
 }
 
+std::vector<ByteRange> convert_to_file_ranges(const Extent& extent, std::vector<ByteRange> ranges) {
+  for (ByteRange& range : ranges) range.offset += extent.bytes.offset;
+  return ranges;
+}
+
 ByteRange get_index_range(const Extent& extent) {
   return {extent.bytes.size_bytes - extent.index_size_bytes, extent.index_size_bytes};
 }

@@ -53,6 +53,10 @@ struct BlockRead {
 // A range beyond the end yields fewer bytes, which then fail their checksum.
 std::string_view get_section(std::string_view bytes, ByteRange range);
 
+// Converts `ranges` from offsets in the segment or manifest at `extent` to offsets in its file. Every range that this
+// header plans is of the first kind, so a reader converts them only when it reads.
+std::vector<ByteRange> convert_to_file_ranges(const Extent& extent, std::vector<ByteRange> ranges);
+
 // Returns the range of the index within the segment at `extent`.
 ByteRange get_index_range(const Extent& extent);
 

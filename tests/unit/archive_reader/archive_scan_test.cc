@@ -96,7 +96,7 @@ TEST_F(ArchiveScanTest, MergesInTheGlobalOrderWithAnyBudget) {
   }
 }
 
-TEST_F(ArchiveScanTest, ReadsAnOversizedRowGroup) {
+TEST_F(ArchiveScanTest, ReadsAnOversizedRowGroupThatFollowsAnotherSegment) {
   stories_.resize(1);
   events_.clear();
   const std::string payload(32 * kKiB, 'p');
@@ -107,8 +107,10 @@ TEST_F(ArchiveScanTest, ReadsAnOversizedRowGroup) {
   for (const auto& [timestamp, path, id] : events_)
     events.push_back({timestamp, id, "", std::string_view(id).substr(3), payload});
   SegmentFileDraft draft;
+  draft.add_segment(encode_segment({3}, make_timestamp(0), make_timestamp(400), std::span(events).first(1), ""));
   draft.add_segment(encode_segment({1}, make_timestamp(0), make_timestamp(400), events, ""));
-  stories_[0].catalog.extents = {write_file(draft)};
+  write_file(draft);
+  stories_[0].catalog.extents = {draft.table.entries.back().extent};
   for (const size_t max_bytes : {16 * kMiB, 256 * kMiB}) EXPECT_EQ(check_scan(0, 1000, 400, max_bytes), std::nullopt);
 }
 
