@@ -76,7 +76,8 @@ class MetadataStore {
   virtual void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) = 0;
 
   // Reports every change under `prefix` after `revision`, in order, and never splits a transaction between calls.
-  // An error ends the watch: kExpired if the store has compacted those changes, and otherwise kUnavailable.
+  // An error ends the watch: kExpired if the store has compacted the last reported revision, even if the prefix has had
+  // no change since, and otherwise kUnavailable.
   [[nodiscard]] virtual std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                                                   Callback<std::vector<KeyChange>> callback) = 0;
 };

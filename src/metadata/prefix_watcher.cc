@@ -50,8 +50,9 @@ void PrefixWatcher::schedule_restart(const Error& error) {
   const Duration jitter(runtime_.generate_random() % (2 * kMinRestartDelay).count());
   const MonotonicTime now = runtime_.get_monotonic_time();
   const bool is_first_failure = now >= std::exchange(backoff_end_time_, now + kBackoffDuration);
-  restart_timer_->start(revision_ && is_first_failure ? 0ms : kMinRestartDelay + jitter,
-                        [this] { revision_ ? resume_watch() : list_keys(); });
+  restart_timer_->start(
+      is_first_failure && (revision_ || error.code == ErrorCode::kExpired) ? 0ms : kMinRestartDelay + jitter,
+      [this] { revision_ ? resume_watch() : list_keys(); });
   watch_.reset();
 }
 

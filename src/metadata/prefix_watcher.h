@@ -11,7 +11,7 @@
 namespace storylog {
 
 // Lists the keys with one prefix and then watches them. After an error it resumes the watch, and lists the keys again
-// only if the missed changes are compacted. The handlers must not destroy the watcher.
+// only if its revision is compacted. The handlers must not destroy the watcher.
 class PrefixWatcher {
  public:
   struct Handlers {

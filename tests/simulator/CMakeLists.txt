@@ -1,2 +1,2 @@
-storylog_add_library(simulator storylog_core)
+storylog_add_library(simulator storylog_core storylog_metadata)
 target_include_directories(storylog_simulator PUBLIC ${PROJECT_SOURCE_DIR}/tests)

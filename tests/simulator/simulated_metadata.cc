@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/logging.h"
+#include "metadata/watch_verifier.h"
 #include "runtime/callback_scope.h"
 
 namespace storylog {
@@ -45,17 +46,53 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
     schedule_delivery();
   }
 
+  void drop_unsent_changes() { revision_ = store_.get_revision(); }
+
+  // Stands for the next of EtcdWatch's periodic probes, which matter only after a compaction.
+  void schedule_probe() {
+    store_.scheduler_.schedule_task(store_.scheduler_.get_random().draw_duration({0s, 2s}),
+                                    scope_.bind([this] { is_checking_ ? schedule_probe() : start_check(); }), &loop_);
+  }
+
  private:
-  void deliver_changes() {
+  bool is_stalled() const {
+    return store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name);
+  }
+
+  void end_watch(const Error& error) {
+    scope_.cancel_callbacks();
+    std::erase(store_.watches_, this);
+    std::exchange(callback_, {})(error);
+  }
+
+  void report_compaction() { end_watch({ErrorCode::kExpired, "the revision of the simulated watch is compacted"}); }
+
+  void start_check() {
+    is_checking_ = true;
+    schedule_check_result(verifier_.start_check(), store_.draw_latency() + store_.draw_latency());
+  }
+
+  void schedule_check_result(Revision revision, Duration delay) {
+    const auto finish_check = [this, revision] {
+      if (is_broken_ || is_stalled()) return schedule_check_result(revision, 20ms);
+      if (revision < store_.compacted_revision_) return report_compaction();
+      is_checking_ = false;
+      report_changes(verifier_.finish_check(store_.get_revision()));
+    };
+    store_.scheduler_.schedule_task(delay, scope_.bind(finish_check), &loop_);
+  }
+
+  void report_changes(std::vector<KeyChange> changes) {
+    if (verifier_.needs_check() && !is_checking_) start_check();
     const auto callback = callback_;  // The callback may destroy the watch.
-    if (is_broken_) return callback(Error{ErrorCode::kUnavailable, "the simulated watch was disconnected"});
-    if (revision_ < store_.compacted_revision_) {
-      return callback(Error{ErrorCode::kExpired, "the revision of the simulated watch is compacted"});
-    }
+    if (!changes.empty()) callback(std::move(changes));
+  }
+
+  void deliver_changes() {
+    if (is_broken_) return end_watch({ErrorCode::kUnavailable, "the simulated watch was disconnected"});
+    if (revision_ < store_.compacted_revision_) return report_compaction();
     is_delivery_scheduled_ = false;
-    if (store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name)) {
-      return schedule_delivery(20ms);
-    }
+    if (is_stalled()) return schedule_delivery(20ms);
     std::vector<KeyChange> changes;
     for (; revision_ < store_.get_revision(); ++revision_.value) {
       for (const KeyChange& change : store_.history_[revision_.value]) {
@@ -64,7 +101,7 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
     }
     for (const KeyChange& change : changes)
       store_.get_key_traffic(prefix_).sent_bytes += change.value.value_or("").size();
-    if (!changes.empty()) callback(std::move(changes));
+    report_changes(verifier_.add_changes(std::move(changes)));
   }
 
   SimulatedMetadata& store_;
@@ -72,7 +109,9 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
   std::string prefix_;
   Revision revision_;
   Callback<std::vector<KeyChange>> callback_;
-  bool is_delivery_scheduled_ = false;  // Stays set after an error, which ends the watch.
+  WatchVerifier verifier_{revision_};
+  bool is_checking_ = false;
+  bool is_delivery_scheduled_ = false;
   bool is_broken_ = false;
   CallbackScope scope_;
 };
@@ -230,6 +269,15 @@ void SimulatedMetadata::destroy_content() {
 
 void SimulatedMetadata::break_watches() {
   for (Watch* watch : watches_) watch->break_connection();
+}
+
+void SimulatedMetadata::compact_history() {
+  compacted_revision_ = get_revision();
+  for (Watch* watch : watches_) watch->schedule_probe();
+}
+
+void SimulatedMetadata::drop_unsent_changes() {
+  for (Watch* watch : watches_) watch->drop_unsent_changes();
 }
 
 std::optional<KeyValue> SimulatedMetadata::get_key(const std::string& key) const {

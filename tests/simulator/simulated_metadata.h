@@ -46,8 +46,11 @@ class SimulatedMetadata {
   const std::map<std::string, MetadataTraffic>& get_traffic() const { return traffic_; }
   // Ends every watch with an error.
   void break_watches();
-  // Makes every watch fail that has not reached the current revision, or that starts before it.
-  void compact_history() { compacted_revision_ = get_revision(); }
+  // Makes every watch fail that has not reported the current revision, or that starts before it.
+  void compact_history();
+  // Makes every watch skip the changes that it has not sent yet, without an error. etcd before 3.4.31 can do so during
+  // a compaction.
+  void drop_unsent_changes();
 
   // Leaves a new, empty store. Requests that are on their way reach that one.
   void destroy_content();

@@ -46,7 +46,12 @@ void EtcdWatch::handle_line(std::string_view line) {
   Result<std::vector<KeyChange>> changes = codec_.decode_watch_reply(*reply);
   if (!changes) return end_watch(changes.error().message, changes.error().code);
   std::erase_if(*changes, [this](const KeyChange& change) { return change.revision <= start_revision_; });
-  if (changes->empty()) return;
+  deliver_changes(verifier_.add_changes(std::move(*changes)));
+}
+
+void EtcdWatch::deliver_changes(std::vector<KeyChange> changes) {
+  if (verifier_.needs_check() && !is_probing_) probe_timer_->start(0s, [this] { send_probe(); });
+  if (changes.empty()) return;
   const auto callback = callback_;  // The call may destroy the watch.
   callback(std::move(changes));
 }
@@ -55,17 +60,28 @@ void EtcdWatch::schedule_probe() {
   probe_timer_->start(probe_interval_, [this] { send_probe(); });
 }
 
-// Any response counts, even an error: a member that stays without a leader ends the stream by itself.
 void EtcdWatch::send_probe() {
   if (!probe_connection_->is_open()) return end_watch("the connection was closed");
+  is_probing_ = true;
   probe_timer_->start(kProbeTimeout, [this] {
     client_.get_address_selector().report_timeout(probe_connection_->get_generation());
     end_watch(fmt::format("no response within {}", kProbeTimeout));
   });
-  probe_connection_->post_request(kRangeOperation.target, client_.get_token(), codec_.encode_probe_request(),
-                                  [this](const Result<HttpResponse>& response) {
-                                    response ? schedule_probe() : end_watch(response.error().message);
-                                  });
+  probe_connection_->post_request(kRangeOperation.target, client_.get_token(),
+                                  codec_.encode_probe_request(std::max(verifier_.start_check(), Revision{1})),
+                                  std::bind_front(&EtcdWatch::handle_probe_response, this));
+}
+
+void EtcdWatch::handle_probe_response(const Result<HttpResponse>& response) {
+  if (!response) return end_watch(response.error().message);
+  is_probing_ = false;
+  schedule_probe();
+  const Result<json::object, GatewayError> reply = parse_reply(response->status, response->body);
+  if (!reply && reply.error().is_compacted) return end_watch(reply.error().error.message, ErrorCode::kExpired);
+  const Result<RangePage> page = reply ? codec_.decode_range_reply(*reply) : reply.error().error;
+  if (page) return deliver_changes(verifier_.finish_check(page->listing.revision));
+  // Even an error shows that the member runs. One that stays without a leader ends the stream by itself.
+  if (verifier_.needs_check()) end_watch(page.error().message);
 }
 
 void EtcdWatch::end_watch(std::string_view reason, ErrorCode code) {

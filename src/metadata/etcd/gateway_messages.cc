@@ -58,6 +58,8 @@ GatewayError decode_error(const json::object& reply) {
   if (code == kGrpcUnauthenticated || std::ranges::count(kTokenErrorMessages, error.message) > 0) {
     return {.error = error, .needs_token = true};
   }
+  if (error.message.ends_with("required revision has been compacted"))
+    return {.error = error, .is_retryable = false, .is_compacted = true};
   if (code == kGrpcInvalidArgument) return {{ErrorCode::kInvalidArgument, error.message}, false};
   if (code == kGrpcPermissionDenied) {
     return {{error.code, error.message + "; etcd.user needs a role with readwrite on etcd.key_prefix"}, false};
@@ -133,8 +135,8 @@ json::object MessageCodec::encode_transaction_request(const Transaction& transac
   return {{"compare", std::move(comparisons)}, {"success", std::move(operations)}};
 }
 
-SharedBytes MessageCodec::encode_probe_request() const {
-  return serialize_request({{"key", encode_key("")}, {"serializable", true}});
+SharedBytes MessageCodec::encode_probe_request(Revision revision) const {
+  return serialize_request({{"key", encode_key("")}, {"serializable", true}, {"revision", revision.value}});
 }
 
 SharedBytes MessageCodec::encode_watch_request(std::string_view prefix, Revision first_revision) const {

@@ -19,6 +19,7 @@ struct GatewayError {
   bool is_retryable = true;
   bool needs_token = false;  // The request had no authentication token, or one that the member no longer accepts.
   bool is_misconfiguration = false;  // Another member may answer, but an operator must correct this one or the node.
+  bool is_compacted = false;         // The request names a compacted revision.
 };
 
 // The names of an operation: as a request of its own, and nested in a transaction.
@@ -59,8 +60,9 @@ class MessageCodec {
   // Requests one page of the keys with `prefix`, from `first_key` on. A zero `revision` means the current one.
   json::object encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision) const;
   json::object encode_transaction_request(const Transaction& transaction) const;
-  // A range request that tests a member. A status request would need the root role since etcd 3.5.
-  SharedBytes encode_probe_request() const;
+  // A range request that tests a member. A status request would need the root role since etcd 3.5. It fails if a
+  // nonzero `revision` is compacted.
+  SharedBytes encode_probe_request(Revision revision = {}) const;
   SharedBytes encode_watch_request(std::string_view prefix, Revision first_revision) const;
 
   Result<RangePage> decode_range_reply(const json::object& reply) const;

@@ -9,12 +9,13 @@ namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kMaxSnapshotAge = 5min;
+constexpr Duration kAuditInterval = 1h;
 constexpr uint64_t kObjectOverheadBytes = 32 * kKiB;  // Bounds the number of small objects after a snapshot.
 constexpr uint64_t kMinChangeBytes = 4 * kMiB;
 constexpr size_t kMaxWaiterCount = 16'384;
 
 MirrorObject make_snapshot(const KeyListing& listing) {
-  MirrorObject snapshot{.position = {.revision = listing.revision}};
+  MirrorObject snapshot{.position = {.revision = listing.revision}, .is_verified = true};
   for (const KeyValue& entry : listing.entries) {
     if (classify_key(entry.key) == KeyClass::kTransient) continue;
     snapshot.values.emplace_hint(snapshot.values.end(), entry.key, entry.value);
@@ -38,6 +39,23 @@ bool is_earlier_state(const MirrorObject& copy, const MirrorObject& current) {
          copy.position <= current.position;
 }
 
+// Gives `snapshot` the values that follow from `listing` and `changes`, which must lead from a revision before the
+// listing's to the snapshot's. Returns whether they differ from its own.
+bool correct_snapshot(MirrorObject& snapshot, const KeyListing& listing, const std::vector<MirrorObject>& changes) {
+  MirrorObject expected = make_snapshot(listing);
+  for (const MirrorObject& object : changes) {
+    if (object.position.revision > listing.revision) expected.apply_changes(object);
+  }
+  snapshot.values.swap(expected.values);
+  return snapshot.values != expected.values;
+}
+
+// Spreads the listings of mirrors that started together.
+MonotonicTime draw_audit_time(Runtime& runtime) {
+  return runtime.get_monotonic_time() + kAuditInterval / 2 +
+         Duration(runtime.generate_random() % kAuditInterval.count());
+}
+
 }  // namespace
 
 MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectStore& destination, MirrorTiming timing,
@@ -47,6 +65,7 @@ MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectSto
       destination_(destination),
       timing_(timing),
       on_value_(std::move(on_value)),
+      next_audit_time_(draw_audit_time(runtime)),
       timer_(runtime.create_timer()),
       workers_(runtime.create_worker_pool("mirror", 2)) {  // A snapshot does not delay the changes.
   workers_->compute_result([this] { return load_mirror(destination_); },
@@ -54,7 +73,7 @@ MetadataMirror::MetadataMirror(Runtime& runtime, MetadataStore& store, ObjectSto
 }
 
 void MetadataMirror::resume_copy(Result<std::optional<MirrorObject>> stored) {
-  if (!stored || !*stored || (*stored)->is_truncated) return start_watcher({});
+  if (!stored || !*stored || (*stored)->is_truncated || !(*stored)->is_verified) return start_watcher({});
   const auto copy = std::make_shared<MirrorObject>(std::move(**stored));
   store_.list_keys(kClusterKey, scope_.bind([this, copy](const Result<KeyListing>& cluster) {
     if (!cluster || !is_earlier_state(*copy, make_snapshot(*cluster))) return start_watcher({});
@@ -176,6 +195,7 @@ void MetadataMirror::finish_write(MirrorObject object, const Result<ObjectInfo>&
     change_bytes_ += written->size_bytes + kObjectOverheadBytes;
     required_objects_.push_back(*written);
     later_changes_.push_back(std::move(object));
+    start_audit_if_due();
     write_snapshot_if_due();
   } else {
     last_snapshot_ = std::make_shared<MirrorObject>(std::move(object));
@@ -186,14 +206,42 @@ void MetadataMirror::finish_write(MirrorObject object, const Result<ObjectInfo>&
   write_pending_object();
 }
 
+void MetadataMirror::start_audit_if_due() {
+  if (runtime_.get_monotonic_time() < next_audit_time_) return;
+  next_audit_time_ = MonotonicTime::max();
+  store_.list_keys("", scope_.bind([this](Result<KeyListing> listing) {
+    if (listing) {
+      audit_listing_ = std::make_shared<KeyListing>(std::move(*listing));
+    } else {
+      next_audit_time_ = runtime_.get_monotonic_time() + kMaxSnapshotAge;
+    }
+  }));
+}
+
 void MetadataMirror::write_snapshot_if_due() {
+  if (is_writing_snapshot_) return;
+  std::shared_ptr<KeyListing> listing;
+  if (audit_listing_ && audit_listing_->revision <= durable_revision_) {
+    listing = std::exchange(audit_listing_, nullptr);
+    // A newer snapshot no longer has the changes since the listing.
+    if (listing->revision < last_snapshot_->position.revision) listing.reset();
+    next_audit_time_ = listing ? draw_audit_time(runtime_) : runtime_.get_monotonic_time() + kMaxSnapshotAge;
+  }
   const Snapshot& last = snapshots_.back();
-  const bool is_due = change_bytes_ >= std::max(kMinChangeBytes, last.object.size_bytes) ||
+  const bool is_due = listing || change_bytes_ >= std::max(kMinChangeBytes, last.object.size_bytes) ||
                       runtime_.get_monotonic_time() - last.write_time >= kMaxSnapshotAge;
-  if (!is_due || std::exchange(is_writing_snapshot_, true)) return;
+  if (!is_due) return;
+  is_writing_snapshot_ = true;
   workers_->compute_result(
-      [this, snapshot = last_snapshot_, later_changes = std::exchange(later_changes_, {})] {
+      [this, listing = std::move(listing), snapshot = last_snapshot_,
+       later_changes = std::exchange(later_changes_, {})] {
         for (const MirrorObject& changes : later_changes) snapshot->apply_changes(changes);
+        if (listing && correct_snapshot(*snapshot, *listing, later_changes)) {
+          STORYLOG_LOG(kError,
+                       "corrected the metadata mirror, which differed from etcd at revision={}; restart this node to "
+                       "reload its caches",
+                       listing->revision);
+        }
         return write_mirror_object(destination_, *snapshot);
       },
       [this](const Result<ObjectInfo>& written) {

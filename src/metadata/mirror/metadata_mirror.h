@@ -22,8 +22,9 @@ using ValueObserver = std::function<void(const std::string& key, const std::stri
 // Copies every metadata key to an object store: a snapshot, then the changes that a watch reports. Several mirrors may
 // share a destination. A new snapshot follows once the changes outweigh the last one, or after a few minutes, which
 // also repairs a destination that has lost objects. It is computed from a copy in memory, without a request to etcd.
-// A new mirror continues from the destination's objects if etcd still has the later changes; otherwise it lists all
-// keys.
+// About once an hour that copy is compared with a listing and corrected, while the changes continue to be written.
+// A new mirror continues from the destination's objects if they are verified and etcd still has the later changes;
+// otherwise it lists all keys.
 //
 // Invariants:
 // - The copy is always a state that etcd had: each object of changes starts at the revision where the previous one
@@ -74,6 +75,7 @@ class MetadataMirror {
   void advance_state();
   void write_pending_object();
   void finish_write(MirrorObject object, const Result<ObjectInfo>& written);
+  void start_audit_if_due();
   void write_snapshot_if_due();
   void record_snapshot(const ObjectInfo& object);
 
@@ -96,6 +98,8 @@ class MetadataMirror {
   std::shared_ptr<MirrorObject> last_snapshot_;  // Only the job that writes the next snapshot accesses the object.
   std::vector<MirrorObject> later_changes_;      // Written, but not yet applied to `last_snapshot_`.
   uint64_t change_bytes_ = 0;                    // Written since the last snapshot.
+  MonotonicTime next_audit_time_;
+  std::shared_ptr<KeyListing> audit_listing_;  // For the first snapshot that has reached its revision.
   std::unique_ptr<Timer> timer_;
   CallbackScope scope_;
   std::unique_ptr<WorkerPool> workers_;

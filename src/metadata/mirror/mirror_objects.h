@@ -38,12 +38,14 @@ struct MirrorObject {
   // The last one of the ClusterRecord. Two restores of one backup share a generation, but not this. 0.3.0 left it zero.
   RecoveryId recovery;
   Duration deferred_delay{};  // Of the writer; see MirrorTiming. 0.3.0 left it zero.
+  // Of a snapshot: it derives from a listing, and from changes that a WatchVerifier has released. False before 0.5.0.
+  bool is_verified = false;
 
   void set_value(const std::string& key, const std::optional<std::string>& value);
   void apply_changes(const MirrorObject& later);
 
   STORYLOG_FIELDS((1, position), (2, base_revision), (3, values), (4, deleted_keys), (5, is_truncated), (6, recovery),
-                  (7, deferred_delay))
+                  (7, deferred_delay), (90, is_verified))
 };
 
 // The first object that a truncated mirror cannot apply.

@@ -296,8 +296,9 @@ void FaultInjector::degrade_metadata(Host& /*host*/, Duration duration) {
       {.error_probability = 0.3, .lost_reply_probability = 0.5, .late_commit_probability = 0.7},
   });
   if (random_.draw_bool()) metadata.break_watches();
-  schedule_healing(duration, [&metadata] {
+  schedule_healing(duration, [&metadata, drops_changes = random_.draw_bool()] {
     metadata.compact_history();
+    if (drops_changes) metadata.drop_unsent_changes();
     metadata.get_faults() = {};
   });
 }

@@ -91,6 +91,22 @@ TEST_F(EtcdTest, WatchFailsInsteadOfMissingADeletionAtTheCompactedRevision) {
   EXPECT_EQ(watch_error_code, ErrorCode::kExpired);
 }
 
+// It cannot tell whether etcd has skipped changes of its prefix.
+TEST_F(EtcdTest, IdleWatchEndsOnceItsRevisionIsCompacted) {
+  start_members(1);
+  start_watch("a/", write_keys({{"a/1", "old"}}));
+  write_keys({{"a/1", "new"}});
+  ASSERT_TRUE(run_until(runtime, [&] { return !changes.empty(); }));
+  const json::object compaction{{"revision", write_keys({{"b/1", ""}}).value}};
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, {endpoints});
+  std::ignore = wait_for_result<json::object>([&](auto callback) {
+    client.send_request("/v3/kv/compaction", SharedBytes(json::serialize(compaction)), callback);
+  });
+  ASSERT_TRUE(run_until(runtime, [&] { return !watch; }));
+  EXPECT_EQ(watch_error_code, ErrorCode::kExpired);
+}
+
 TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {
   start_members(1);
   start_watch("a/", write_keys({{"key", "value"}}));

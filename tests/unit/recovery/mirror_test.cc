@@ -88,6 +88,34 @@ TEST_F(MirrorTest, ReadsAnUnchangedKeyAgainOnlyAfterMissedChangesAreCompacted) {
   EXPECT_TRUE(load_values() == (Values{{"large", large_value}}));
 }
 
+TEST_F(MirrorTest, StoresNoStateThatLacksChangesWhichACompactionDropped) {
+  put_and_wait("retention", "30s");
+  metadata_.commit_transaction({.writes = {{"retention", std::nullopt}}});
+  metadata_.compact_history();
+  metadata_.drop_unsent_changes();
+  put_and_wait("later", "");
+  EXPECT_EQ(load_values(), (Values{{"later", ""}}));
+}
+
+TEST_F(MirrorTest, FindsDroppedChangesThatNoChangeFollows) {
+  metadata_.put_key("dropped", "");
+  metadata_.compact_history();
+  metadata_.drop_unsent_changes();
+  simulator_.run_for(3s);
+  EXPECT_EQ(load_values(), (Values{{"dropped", ""}}));
+}
+
+TEST_F(MirrorTest, ComparisonWithAListingCorrectsAnyDifference) {
+  put_and_wait("removed", "");
+  metadata_.commit_transaction({.writes = {{"removed", std::nullopt}, {"dropped", ""}}});
+  metadata_.drop_unsent_changes();
+  put_and_wait("counter", "");
+  ASSERT_TRUE(load_values().contains("removed"));
+  simulator_.run_for(90min);
+  for (int index = 0; index <= 20; ++index) put_and_wait("counter", std::to_string(index));
+  EXPECT_EQ(load_values(), (Values{{"counter", "20"}, {"dropped", ""}}));
+}
+
 TEST_F(MirrorTest, BoundsItsObjectsAndSurvivesDamageToTheNewestSnapshot) {
   for (int index = 0; index < 1000; ++index) put_and_wait(fmt::format("key-{}", index), "value");
   Values& objects = destination_.get_objects();
@@ -156,6 +184,21 @@ TEST(MirrorRestartTest, ListsAllKeysOnlyAfterACompactionOrARecovery) {
   EXPECT_EQ(run_mirror_and_count_transfers(), 2);
   metadata.put_key(kClusterKey, serialize_versioned(ClusterRecord{{1}, {{7}}}));
   EXPECT_EQ(run_mirror_and_count_transfers(), 3);
+}
+
+TEST(MirrorRestartTest, DoesNotContinueTheMirrorOfAnEarlierRelease) {
+  Simulator simulator;
+  SimulatedMetadata& metadata = simulator.get_metadata();
+  SimulatedObjectStore& destination = simulator.get_object_store();
+  const std::string cluster = serialize_versioned(ClusterRecord{{1}});
+  metadata.put_key(kClusterKey, cluster);
+  const Revision revision = metadata.put_key("dropped", "");
+  ASSERT_TRUE(write_mirror_object(destination, {.position = {0, revision}, .values = {{kClusterKey, cluster}}}));
+  metadata.put_key("witnesses/node/1", "");
+  SimulatedProcess& process = simulator.start_process("node");
+  process.emplace<MetadataMirror>(process, process.get_metadata(), destination, MirrorTiming{});
+  simulator.run_for(2s);
+  EXPECT_TRUE((*load_mirror(destination))->values.contains("dropped"));
 }
 
 TEST(EpochFileTest, KeepsEveryConfirmedEpochThroughPowerLossesAndKills) {
