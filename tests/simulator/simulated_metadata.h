@@ -51,6 +51,9 @@ class SimulatedMetadata {
   // Makes every watch skip the changes that it has not sent yet, without an error. etcd before 3.4.31 can do so during
   // a compaction.
   void drop_unsent_changes();
+  // Until resume_members, the watches of `machine_name` are silent, and its reads are answered from the current state.
+  void freeze_member(const std::string& machine_name) { frozen_states_[machine_name] = list_keys(""); }
+  void resume_members() { frozen_states_.clear(); }
 
   // Leaves a new, empty store. Requests that are on their way reach that one.
   void destroy_content();
@@ -80,6 +83,7 @@ class SimulatedMetadata {
   std::vector<std::vector<KeyChange>> history_{1};
   Revision compacted_revision_;
   std::vector<Watch*> watches_;
+  std::map<std::string, KeyListing> frozen_states_;  // By the name of the clients' machine.
 };
 
 }  // namespace storylog

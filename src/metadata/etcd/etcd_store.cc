@@ -42,7 +42,7 @@ class EtcdStore final : public GuardedStore {
                            callback = std::move(callback)](const Result<json::object>& reply) {
       callback(reply ? codec_.decode_lookups_reply(*reply, key_count) : reply.error());
     };
-    if (guard_) return guard_->send_operations(std::move(reads), on_reply);
+    if (guard_) return guard_->send_reads(std::move(reads), on_reply);
     json::object request;
     request["success"] = std::move(reads);
     client_.send_request(etcd::kTransactionOperation.target, etcd::serialize_request(request), on_reply);
@@ -50,6 +50,10 @@ class EtcdStore final : public GuardedStore {
 
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     extend_listing(prefix.size(), prefix, prefix, std::make_shared<KeyListing>(), std::move(callback));
+  }
+
+  void require_revision(Revision revision) override {
+    if (guard_) guard_->require_revision(revision);
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {

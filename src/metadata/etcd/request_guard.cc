@@ -21,17 +21,25 @@ void RequestGuard::send_request(const Operation& operation, json::object request
   json::array operations;
   operations.emplace_back(json::object{}).as_object()[operation.request_field] = std::move(request);
   if (operation.is_write) operations.push_back(encode_put(codec_.encode_key(guard_.revision_marker_key), ""));
-  send_operations(std::move(operations), [this, operation, callback = std::move(callback)](Result<json::object> reply) {
-    callback(reply ? unwrap_reply(operation, *reply) : reply.error());
-  });
+  send_operations(std::move(operations), operation.is_write ? Revision() : min_read_revision_,
+                  [this, operation, callback = std::move(callback)](Result<json::object> reply) {
+                    callback(reply ? unwrap_reply(operation, *reply) : reply.error());
+                  });
 }
 
-void RequestGuard::send_operations(json::array operations, Callback<json::object> callback) {
-  const auto on_reply = [this, callback = std::move(callback)](Result<json::object> reply) {
+void RequestGuard::send_operations(json::array operations, Revision min_revision, Callback<json::object> callback) {
+  const auto on_reply = [this, min_revision, callback = std::move(callback)](Result<json::object> reply) {
     const Result<std::optional<Revision>> revision =
         reply ? MessageCodec::decode_transaction_reply(*reply) : reply.error();
     if (!revision) return callback(revision.error());
     if (!*revision) return report_violation(callback);
+    if (**revision < min_revision) {
+      const Error error =
+          make_error(ErrorCode::kUnavailable, "etcd at {} answered from revision={}, before revision={}",
+                     client_.get_last_endpoint(), **revision, min_revision);
+      client_.prefer_next_endpoint();
+      return callback(error);
+    }
     observe_revision(**revision);
     callback(std::move(reply));
   };
@@ -42,6 +50,7 @@ void RequestGuard::send_operations(json::array operations, Callback<json::object
 
 void RequestGuard::observe_revision(Revision revision) {
   guard_.revisions.observed = std::max(guard_.revisions.observed, revision);
+  require_revision(revision);
 }
 
 json::array RequestGuard::encode_conditions(bool is_revision_marker_current) const {
