@@ -8,11 +8,11 @@ namespace {
 
 void check_entry(Tiers& tiers, const SegmentFileEntry& entry, Freshness freshness, const ObsoleteCallback& callback) {
   tiers.catalog.read_record(entry.story, Freshness::kCached, [=, &tiers](const Result<CatalogRecordPointer>& record) {
-    if (!record) return callback(false);
+    if (!record) return callback(record.error());
     if (is_expired(entry, **record)) return callback(true);
     if (entry.extent.level > 0) return callback(false);  // Only expiry makes a manifest obsolete.
     const auto on_listing = [=, &tiers](const Result<SegmentListing>& listing) {
-      if (!listing) return callback(false);
+      if (!listing) return callback(listing.error());
       const SegmentState state = classify_segment(entry, *listing->record, listing->segments);
       // A live segment in the archive stays live until it expires, which saves a metadata read for most objects.
       if (state == SegmentState::kLive || freshness == Freshness::kCurrent)
@@ -26,14 +26,15 @@ void check_entry(Tiers& tiers, const SegmentFileEntry& entry, Freshness freshnes
 }  // namespace
 
 void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const ObsoleteCallback& callback) {
-  const auto are_all_obsolete = std::make_shared<bool>(true);
+  const auto are_all_obsolete = std::make_shared<Result<bool>>(true);
   const auto check_next_entry = [=, &tiers](size_t index, const Task& on_done) {
     const CatalogRecordPointer cached = tiers.catalog.find_cached_record(entries[index].story);
-    if (!*are_all_obsolete || (cached && is_expired(entries[index], *cached))) return on_done();
-    check_entry(tiers, entries[index], Freshness::kCached, [are_all_obsolete, on_done](bool is_obsolete) {
-      *are_all_obsolete = is_obsolete;
-      on_done();
-    });
+    if (!*are_all_obsolete || !**are_all_obsolete || (cached && is_expired(entries[index], *cached))) return on_done();
+    check_entry(tiers, entries[index], Freshness::kCached,
+                [are_all_obsolete, on_done](const Result<bool>& is_obsolete) {
+                  *are_all_obsolete = is_obsolete;
+                  on_done();
+                });
   };
   run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*are_all_obsolete); });
 }
@@ -44,7 +45,7 @@ void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std
   if (extents.empty()) return callback(false);
   if (extents.front().level <= manifest.extent.level) return callback(extents.front() != manifest.extent);
   const auto on_loaded = [=, &tiers](const Result<SegmentLocator::ManifestPointer>& parent) {
-    parent ? check_manifest_replaced(tiers, manifest, (*parent)->extents, callback) : callback(false);
+    parent ? check_manifest_replaced(tiers, manifest, (*parent)->extents, callback) : callback(parent.error());
   };
   tiers.locator.load_manifest(manifest.story, extents.front(), on_loaded);
 }

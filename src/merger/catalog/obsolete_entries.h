@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <span>
 #include <vector>
 
@@ -9,7 +8,8 @@
 
 namespace storylog {
 
-using ObsoleteCallback = std::function<void(bool is_obsolete)>;
+// Gets an error if a read of the catalog has failed, which proves neither answer.
+using ObsoleteCallback = Callback<bool>;
 
 // Expiry is final, so a cached record proves it.
 inline bool is_expired(const SegmentFileEntry& entry, const CatalogRecord& record) {

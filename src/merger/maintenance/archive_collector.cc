@@ -86,8 +86,8 @@ void ArchiveCollector::collect_file(const ArchiveObject& listed, const Task& on_
 void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& on_done) {
   const auto on_read = [=, this](const Result<SegmentFileTable>& table) {
     if (!table || table->entries.empty()) return pause_pass(on_done);
-    const auto on_checked = [=, this](bool is_obsolete) {
-      if (!is_obsolete) return remove_expired_entries(object, *table, on_done);
+    const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
+      if (!is_obsolete || !*is_obsolete) return remove_expired_entries(object, *table, on_done);
       STORYLOG_COVER("merger.object_deleted");
       tiers_.archive.delete_object(object, [on_done](const Result<void>& /*deleted*/) { on_done(); });
     };
@@ -101,8 +101,8 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
 void ArchiveCollector::collect_lost_file(SegmentFileId file) {
   tiers_.archive.read_summary(file, [this, file](const Result<FileSummary>& summary) {
     if (!summary) return;
-    check_obsolete(tiers_, summary->entries, [this, file](bool is_obsolete) {
-      if (is_obsolete)
+    check_obsolete(tiers_, summary->entries, [this, file](const Result<bool>& is_obsolete) {
+      if (is_obsolete && *is_obsolete)
         tiers_.archive.delete_object({file, make_archive_key(file)}, [](const Result<void>& /*deleted*/) {});
     });
   });

@@ -213,16 +213,20 @@ void ArchiveScrubber::handle_result(Check check, const Result<void>& result, Che
 
 // The collector cannot read the table of a lost object, so nothing else applies the expiry of its entries.
 void ArchiveScrubber::review_failure(const SegmentFileEntry& entry, const Error& cause) {
-  const auto on_checked = [this, entry, cause](bool is_obsolete) {
-    if (!is_obsolete && cause.code == ErrorCode::kDataLoss) return add_loss(entry);
-    set_read_failure(entry, is_obsolete ? "" : cause.message);
-    if (is_obsolete && remove_loss(entry) && entry.extent.is_archived())
+  const auto on_checked = [this, entry, cause](const Result<bool>& is_obsolete) {
+    if (!is_obsolete) {  // The file may have been moved or deleted on purpose. The check is repeated.
+      set_read_failure(entry, "cannot read the catalog: " + is_obsolete.error().message);
+      return finish_check(entry.extent.bytes.size_bytes);
+    }
+    if (!*is_obsolete && cause.code == ErrorCode::kDataLoss) return add_loss(entry);
+    set_read_failure(entry, *is_obsolete ? "" : cause.message);
+    if (*is_obsolete && remove_loss(entry) && entry.extent.is_archived())
       collector_.collect_lost_file(entry.extent.file);
     finish_check(entry.extent.bytes.size_bytes);
   };
   apply_expiry(tiers_, {entry}, [=, this](const Retentions& /*retentions*/) {
     tiers_.catalog.read_record(entry.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
-      if (!record) return finish_check(entry.extent.bytes.size_bytes);
+      if (!record) return on_checked(record.error());
       if (entry.extent.level == 0 || is_expired(entry, **record)) return check_obsolete(tiers_, {entry}, on_checked);
       check_manifest_replaced(tiers_, entry, (*record)->extents, on_checked);
     });
@@ -234,6 +238,7 @@ void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {
   const uint64_t size_bytes = entry.extent.bytes.size_bytes;
   if (state_.losses.size() >= kMaxLossCount ||
       std::ranges::any_of(state_.losses, std::bind_front(is_same_entry, entry))) {
+    set_read_failure(entry, "");
     return finish_check(size_bytes);
   }
   // The object's other ranges are probably lost too.

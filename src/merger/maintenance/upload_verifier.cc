@@ -289,8 +289,9 @@ void UploadVerifier::check_publication(const EncodedFile& file) {
 
 void UploadVerifier::restore_object(const EncodedFile& file) {
   const SegmentFileId id = file.table.file;
-  const auto on_checked = [=, this](bool is_obsolete) {
-    if (!is_obsolete) return announce_upload(file);
+  const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
+    // If that is unknown, the upload is harmless: the collector deletes an obsolete object again.
+    if (!is_obsolete || !*is_obsolete) return announce_upload(file);
     tiers_.archive.delete_object({id, make_archive_key(id)},
                                  [=, this](const Result<void>& deleted) { finish_check(id, deleted.has_value()); });
   };
