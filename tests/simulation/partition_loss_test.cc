@@ -1,6 +1,8 @@
 // Partitions that lose their logs while their stories are being resharded.
 #include <gmock/gmock.h>
 
+#include "client/write/story_writer.h"
+#include "schema/route_messages.h"
 #include "simulation/harness/simulation.h"
 
 namespace storylog::simulation {
@@ -62,6 +64,51 @@ TEST_P(PartitionLossTest, StoriesRecoverFromALossAtAnyStageOfAHandoff) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, PartitionLossTest, testing::Range(1, 25));
+
+TEST(KeeperLossTest, DeletionThatBeganDuringALossFinishes) {
+  Simulator simulator;
+  Simulation simulation(simulator, {.keeper_count = 3,
+                                    .coordinator_count = 1,
+                                    .merger_count = 2,
+                                    .client_count = 1,
+                                    .has_archive = true,
+                                    .node_options = {.data_directory = "/data"},
+                                    .stories = {"alpha/one"},
+                                    .max_append_interval = 100ms,
+                                    .max_read_interval = 1s,
+                                    .max_payload_bytes = 20});
+  SimulatedCluster& cluster = simulation.get_cluster();
+  SimulatedProcess& process = simulator.start_process("administrator");
+  Session session(process, cluster.get_coordinators());
+  const auto call_coordinator = [&]<typename Request>(const Request& request) {
+    std::optional<Result<typename Request::Reply>> reply;
+    session.call_coordinator(request, 10s, [&](auto result) { reply = std::move(result); });
+    simulator.run_until([&] { return reply.has_value(); }, 1min);
+    return reply.value();
+  };
+  simulator.run_for(5s);
+  std::map<std::string, StoryId> stories;
+  for (int index = 0; index < 6; ++index) {
+    const std::string path = fmt::format("beta/old-{}", index);
+    stories[path] = call_coordinator(ResolveStoryRequest{path, true})->layout.story.id;
+    StoryWriter writer(session, path, {});
+    writer.append_event({.payload = "event"}, [](const AppendResult& result) { EXPECT_TRUE(result); });
+    simulator.run_for(1s);
+  }
+  simulator.run_for(30s);
+  for (const char* name : {"keeper-0", "keeper-1"}) {
+    cluster.get_host(name).machine.cut_power();
+    cluster.get_host(name).machine.get_disk().wipe();
+  }
+  simulator.run_for(10s);
+  for (const auto& [path, story] : stories) std::ignore = call_coordinator(DeleteStoryRequest{path, story});
+  simulator.run_for(2min);  // The mergers mark the catalogs as deleted.
+  EXPECT_THAT(simulation.make_report(simulation.recover_from_loss()).violations, testing::IsEmpty());
+  for (const auto& [path, story] : stories) {
+    const auto created = call_coordinator(CreateStoryRequest{path});
+    EXPECT_TRUE(created) << created.error().message;
+  }
+}
 
 // The coordinator waits for the lost keepers, which only a running coordinator can remove.
 TEST(KeeperLossTest, StoppedClusterRecoversWithNewKeepersAfterTheClockJumpIsAccepted) {

@@ -305,6 +305,13 @@ Result<DescribeShardReply> ShardCommands::execute_request(const EndShardRequest&
   if (auto rejection = check_repaired()) return DescribeShardReply{std::move(rejection)};
   Result<ShardRecord> record = copy_record(request.shard);
   if (!record) return record.error();
+  // A repair restores no shard of a story whose catalog is deleted, but the story's tombstone needs the shard's end.
+  if (record->is_suspended) {
+    const Timestamp clock_limit = partition_.log.advance_clock() + partition_.keeper.node.clock.get_max_offset();
+    record = restore_shard(&*record, {.story = record->story, .shard = record->shard, .state = ShardState::kEnded},
+                           clock_limit);
+    proposer_.update_shard(*record);
+  }
   if (record->state == ShardState::kImporting) return DescribeShardReply{make_not_open_rejection(request.shard)};
   if (record->is_open()) {
     if (record->state == ShardState::kHandingOff) STORYLOG_COVER("keeper.handoff_cancelled");
