@@ -46,6 +46,9 @@ class Connection {
   // Returns the number of written bytes that the operating system has not accepted yet.
   virtual size_t get_queued_bytes() const = 0;
 
+  // Returns the number of written bytes that the peer's host has not acknowledged yet. It may cost a system call.
+  virtual size_t get_unacknowledged_bytes() const { return get_queued_bytes(); }
+
   // A hint that lets TCP flow control slow the peer down. While reading is disabled, a bounded amount of data may still
   // arrive, and the peer's closure may go unnoticed. The simulator ignores it.
   virtual void set_reading_enabled(bool /*is_enabled*/) {}

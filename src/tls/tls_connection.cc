@@ -61,6 +61,10 @@ size_t TlsConnection::get_queued_bytes() const {
   return transport_ ? early_writes_.size() + transport_->get_queued_bytes() : 0;
 }
 
+size_t TlsConnection::get_unacknowledged_bytes() const {
+  return transport_ ? early_writes_.size() + transport_->get_unacknowledged_bytes() : 0;
+}
+
 void TlsConnection::set_reset_on_close(bool is_enabled) {
   if (transport_) transport_->set_reset_on_close(is_enabled);
 }

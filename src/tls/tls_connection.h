@@ -29,6 +29,7 @@ class TlsConnection final : public Connection {
   void write(std::string_view header, SharedBytes body) override;
   size_t get_queued_bytes() const override;
   void set_reading_enabled(bool is_enabled) override;
+  size_t get_unacknowledged_bytes() const override;
   void set_reset_on_close(bool is_enabled) override;
   void raise_priority() override;
   std::string describe_connect_delay() const override { return transport_ ? transport_->describe_connect_delay() : ""; }

@@ -95,17 +95,29 @@ void ResponseWriter::finish_response() {
 }
 
 void ResponseWriter::wait_for_drain(size_t max_queued_bytes, Task task) {
-  drain_timer_->start(0s, [=, this] { poll_queue(max_queued_bytes, runtime_.get_monotonic_time(), task); });
+  wait_until([=, this] { return get_queued_bytes() <= max_queued_bytes; }, std::move(task));
 }
 
-void ResponseWriter::poll_queue(size_t max_queued_bytes, MonotonicTime progress_time, Task task) {
-  const size_t queued_bytes = get_queued_bytes();
-  if (queued_bytes <= max_queued_bytes) return task();
+void ResponseWriter::wait_for_acknowledgement(Task task) {
+  wait_until([this] { return connection_.get_unacknowledged_bytes() == 0; }, std::move(task));
+}
+
+void ResponseWriter::wait_until(std::function<bool()> is_done, Task task) {
+  drain_timer_->start(0s, [this, is_done = std::move(is_done), task = std::move(task)] {
+    poll_connection(is_done, runtime_.get_monotonic_time(), task);
+  });
+}
+
+// The socket's buffer has megabytes, so a slow reader's progress shows there long before the queue shrinks.
+void ResponseWriter::poll_connection(const std::function<bool()>& is_done, MonotonicTime progress_time,
+                                     const Task& task) {
+  if (is_done()) return Task(task)();
+  const size_t pending_bytes = connection_.get_unacknowledged_bytes();
   const Duration stall_duration = runtime_.get_monotonic_time() - progress_time;
   if (stall_duration >= stall_timeout_) return Task(handlers_.on_stalled)();
   drain_timer_->start(std::clamp(stall_duration, kMinPollInterval, kMaxPollInterval), [=, this] {
-    const bool has_progressed = get_queued_bytes() < queued_bytes;
-    poll_queue(max_queued_bytes, has_progressed ? runtime_.get_monotonic_time() : progress_time, task);
+    const bool has_progressed = connection_.get_unacknowledged_bytes() < pending_bytes;
+    poll_connection(is_done, has_progressed ? runtime_.get_monotonic_time() : progress_time, task);
   });
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -51,12 +52,15 @@ class ResponseWriter {
   size_t get_queued_bytes() const { return connection_.get_queued_bytes(); }
   // Runs `task` once at most `max_queued_bytes` are unsent. It replaces a waiting task.
   void wait_for_drain(size_t max_queued_bytes, Task task);
+  // The same once the peer has acknowledged every byte, so that a reset discards none.
+  void wait_for_acknowledgement(Task task);
 
  private:
   void write_header(Status status, std::string_view content_type, std::string body);
   void set_reset_on_close(bool is_enabled);
   void finish_response();
-  void poll_queue(size_t max_queued_bytes, MonotonicTime progress_time, Task task);
+  void wait_until(std::function<bool()> is_done, Task task);
+  void poll_connection(const std::function<bool()>& is_done, MonotonicTime progress_time, const Task& task);
 
   Runtime& runtime_;
   Connection& connection_;

@@ -6,7 +6,8 @@ namespace storylog::http {
 namespace {
 
 // Closing a socket that has unread input resets the connection, which may destroy the response before the peer
-// reads it. So the rest of a refused request is discarded for this long. A deliberate reset waits as long.
+// reads it. So the rest of a refused request is discarded until this long after the peer has acknowledged the response.
+// A deliberate reset waits as long.
 constexpr Duration kLingerDuration = 5s;
 // The next request starts once at most this much of the previous responses is unsent.
 constexpr size_t kMaxUnsentBytes = 64 * kKiB;
@@ -117,7 +118,8 @@ void ServerConnection::finish_response() {
   connection_->set_reading_enabled(true);
   response_.wait_for_drain(0, [this] {
     reservation_.set_size(0);
-    start_close_timer(is_request_complete_ && !response_.resets_on_close() ? 0s : kLingerDuration);
+    if (is_request_complete_ && !response_.resets_on_close()) return start_close_timer(0s);
+    response_.wait_for_acknowledgement([this] { start_close_timer(kLingerDuration); });
   });
 }
 

@@ -1,5 +1,7 @@
 #include "runtime/linux/tcp_connection.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include <tuple>
@@ -88,6 +90,12 @@ void TcpConnection::set_connected_state(State state) {
 void TcpConnection::set_reading_enabled(bool is_enabled) {
   const bool is_connected = state_ == State::kWritable || state_ == State::kSendBufferFull;
   if (std::exchange(is_reading_enabled_, is_enabled) != is_enabled && is_connected) update_events();
+}
+
+size_t TcpConnection::get_unacknowledged_bytes() const {
+  int socket_bytes = 0;
+  if (socket_) ::ioctl(socket_.get(), SIOCOUTQ, &socket_bytes);
+  return get_queued_bytes() + socket_bytes;
 }
 
 void TcpConnection::set_reset_on_close(bool is_enabled) {

@@ -122,6 +122,21 @@ def test_failure_after_status_200_resets_an_http_1_0_connection(api, url, has_fa
     assert (b'"line":200001' in response) == has_failure
 
 
+def test_reset_of_an_http_1_0_connection_waits_for_a_reader_that_pauses(api, url):
+    event_count = 200_000
+    body = b'{"payload":1}\n' * event_count + b"invalid\n"
+    result_count = 0
+    with api.open_socket() as connection:
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**16)
+        connection.sendall(f"POST {url}?timeout=2m HTTP/1.0\r\nContent-Length: {len(body)}\r\n\r\n".encode() + body)
+        with connection.makefile("rb") as response, pytest.raises(ConnectionResetError):
+            for line in response:
+                result_count += line.startswith(b"{")
+                if result_count == event_count - 5000:
+                    time.sleep(6)  # Longer than the delay of the reset, while the server's socket holds the rest.
+    assert result_count == event_count + 1
+
+
 def read_peak_resident_mebibytes(cluster):
     status = Path(f"/proc/{cluster.get_node('coordinator-0')['pid']}/status").read_text()
     return int(re.search(r"VmHWM:\s+(\d+)", status)[1]) // 1024
