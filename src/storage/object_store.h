@@ -34,6 +34,8 @@ class ObjectStore {
   virtual Result<void> initialize_store() { return {}; }
   // Fails if a location may be an empty mount point, whose missing markers must not be written again.
   virtual Result<void> check_mounted() { return {}; }
+  // Returns whether the location is a path, where an empty mount point can replace the archive at any time.
+  virtual bool can_be_unmounted() const { return false; }
   // Returns calls that together read, list, put `put_key` and delete `deleted_key` at every location of an archive.
   // They block and may run concurrently; this function does not block.
   virtual std::vector<Probe> make_probes(const std::string& /*put_key*/, const std::string& /*deleted_key*/) {

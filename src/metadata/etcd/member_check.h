@@ -11,6 +11,7 @@ namespace storylog::etcd {
 // A coordinator's health check of etcd. A request to the store proves only that a quorum works, which may end with the
 // next machine. This check reports each voting member that did not serve a linearizable read after the check began, at
 // one of the endpoints. It also reports two voting members, as in the middle of a member's replacement.
+// If etcd denies the list of its members, the endpoints stand for them.
 class MemberCheck {
  public:
   // Adds itself to `health`. `add_tls` is null for plain connections.

@@ -29,6 +29,8 @@ class DirectoryObjectStore final : public ObjectStore {
     return names ? Result<void>() : names.error();
   }
 
+  bool can_be_unmounted() const override { return true; }
+
   Result<void> put_object(const std::string& key, std::string_view content) override {
     const std::string path = get_path(key);
     const std::string directory = get_parent_path(path);

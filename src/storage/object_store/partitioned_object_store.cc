@@ -45,19 +45,21 @@ class PartitionedObjectStore final : public ObjectStore {
     return {};
   }
 
-  // Two probes of two requests each, because the caller's timeout must cover their round trips.
+  // Each probe of a bucket is one request, because the caller's timeout must cover its round trips.
   std::vector<Probe> make_probes(const std::string& put_key, const std::string& deleted_key) override {
     std::vector<Probe> probes;
     for (size_t index = 0; index < members_.size(); ++index) {
       ObjectStore* store = members_[index].store.get();
+      probes.emplace_back([=, this] { return check_marker(index); });
       probes.emplace_back([=, this] {
-        const Result<void> marked = check_marker(index);
+        const Result<void> marked = store->can_be_unmounted() ? check_marker(index) : Result<void>();
         return marked ? store->put_object(put_key, "storylog health check\n") : marked;
       });
       probes.emplace_back([=] {
         const Result<std::vector<ObjectInfo>> listing = store->list_objects(kLocationMarkerPrefix);
-        return listing ? store->delete_object(deleted_key) : listing.error();
+        return listing ? Result<void>() : listing.error();
       });
+      probes.emplace_back([=] { return store->delete_object(deleted_key); });
     }
     return probes;
   }
