@@ -24,6 +24,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
 - [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs
 - [degraded-nodes](degraded-nodes.md): Routing around full and slow nodes
+- [etcd-defects](etcd-defects.md): Tolerating etcd's skipped watch events and stale reads
 - [cloned-nodes](cloned-nodes.md): Refusing a clone of a running node
 
 ## Time

@@ -12,6 +12,7 @@
 - [append-file-input-end](append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
 - [archive-replay-after-restore](archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle was never complete
 - [archive-replay-downtime](archive-replay-downtime.md): `archive replay` counted downtime as retention
+- [archive-replay-oversized-offset](archive-replay-oversized-offset.md): `archive replay` reported `DATA_LOSS` for over 8 MiB of events at one timestamp
 - [archive-replay-verdicts](archive-replay-verdicts.md): Wrong verdicts of `archive replay`
 - [archive-stall-blocks-last](archive-stall-blocks-last.md): Reads of a stalled archive blocked `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
@@ -63,6 +64,8 @@
 - [deleting-story-fails-later-reads](deleting-story-fails-later-reads.md): Deleting a story with a future timestamp failed its chronicle's later reads
 - [deleting-story-readable](deleting-story-readable.md): A chronicle's replay returned a deleted story's events
 - [deleting-story-stores-id-again](deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
+- [deletion-stuck-after-reopen](deletion-stuck-after-reopen.md): A story that was deleted during a partition's loss stayed `deleting`
+- [denied-member-list](denied-member-list.md): `status` was never healthy if etcd denied the list of its members
 - [downtime-with-etcd-counts](downtime-with-etcd-counts.md): A downtime counted towards retention if etcd and three nodes outlasted it
 - [drain-after-reboot](drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
@@ -83,6 +86,7 @@
 - [expiry-after-clock-jump](expiry-after-clock-jump.md): Expired events are returned again directly after `clock accept-jump`
 - [expiry-undone-by-set-retention](expiry-undone-by-set-retention.md): A longer retention revived expired events, and a finished claim was won again
 - [extension-in-partition](extension-in-partition.md): Extending a retention through a partitioned coordinator revived expired events
+- [failed-catalog-read-reported-as-loss](failed-catalog-read-reported-as-loss.md): `status` reported intact files as lost while etcd was overloaded
 - [finish-inside-lost-range](finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again
 - [finished-recovery-keeps-tokens](finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [first-append-not-retried](first-append-not-retried.md): A new client's append was not retried across a failover
@@ -105,6 +109,7 @@
 - [handoff-across-cut-link](handoff-across-cut-link.md): One cut link between two leaders blocked a handoff
 - [hidden-rejection-cause](hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
 - [host-name-not-hedged](host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
+- [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
 - [http-slow-reader](http-slow-reader.md): An HTTP replay is cut off although its client reads (open)
 - [id-read-after-accepted-loss](id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-twice-in-one-replay](id-twice-in-one-replay.md): One complete replay had an operation id twice
@@ -219,6 +224,7 @@
 - [single-upload-copy-reported-after-reboot](single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine
 - [skipped-story-stops-follow-after-restore](skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
 - [slow-backup-repeats-ids](slow-backup-repeats-ids.md): A slow backup had an operation id twice
+- [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed
@@ -238,6 +244,7 @@
 - [spool-timeout-counts-ticks](spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
 - [spools-prevent-reconnection](spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
 - [stale-archive-metadata](stale-archive-metadata.md): One merger's fault froze the archive's metadata
+- [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [stale-retention-horizon](stale-retention-horizon.md): A cached retention kept appends from being retried
 - [status-blames-healthy-merger](status-blames-healthy-merger.md): `status` reported both mergers as silent just after one was paused
 - [status-discards-slow-reply](status-discards-slow-reply.md): `status --timeout 2s` failed just after a merger was paused
@@ -270,3 +277,4 @@
 - [verify-ignores-metadata](verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata
 - [verify-passes-damaged-object](verify-passes-damaged-object.md): An unpublished copy hid a damaged object from `archive verify`
 - [verify-rejects-previous-release-backup](verify-rejects-previous-release-backup.md): A backup's abandoned objects are not ignored if release 0.3.0 did the restore
+- [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention

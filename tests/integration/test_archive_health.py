@@ -6,6 +6,7 @@ import http.server
 import re
 import signal
 import threading
+import time
 
 import pytest
 
@@ -24,6 +25,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
             if not self.server.should_hang:
                 return self.send_error(403)
             self.server.repaired.wait()
+        time.sleep(self.server.latency_seconds)
         with contextlib.closing(http.client.HTTPConnection(self.server.target_address)) as connection:
             connection.request(self.command, self.path, body, dict(self.headers))
             response = connection.getresponse()
@@ -47,6 +49,7 @@ class S3Proxy(http.server.ThreadingHTTPServer):
         self.target_address = target_address
         self.failing_pattern = None
         self.should_hang = False
+        self.latency_seconds = 0
         self.repaired = threading.Event()
 
     @contextlib.contextmanager
@@ -92,6 +95,13 @@ def test_first_status_reports_a_kind_of_request_that_fails(proxy, proxy_settings
             cause = "no reply" if should_hang else "status=403"
             wait_until(lambda name=name, cause=cause: re.search(f"archive fails .*{cause}", cluster.read_log(name)))
         wait_until(lambda: "cannot use the archive" in get_problems(cluster))
+    wait_for_health(cluster)
+
+
+def test_archive_that_takes_330_ms_per_request_is_healthy(proxy, proxy_settings, start_cluster):
+    cluster = start_cluster(settings=proxy_settings)
+    wait_for_health(cluster)
+    proxy.latency_seconds = 0.33
     wait_for_health(cluster)
 
 

@@ -7,6 +7,7 @@ import json
 import os
 import re
 import socket
+import time
 import uuid
 from pathlib import Path
 

@@ -65,6 +65,23 @@ TEST_F(LossStatusTest, ArchiveObjectCanBeCopiedBackAfterAnAcceptance) {
   expect_all_events();
 }
 
+// The scrubber reads large segments so slowly that they are archived and deleted before their turn.
+TEST_F(LossStatusTest, FailedReadOfTheCatalogTurnsNoMovedSegmentIntoALoss) {
+  options_.scrub_interval = 30s;
+  options_.archive_after = 8s;
+  start_cluster();
+  for (int round = 0; round < 12; ++round) {
+    append_events(4, 64 * kKiB, false);
+    simulator_.run_for(1s);
+  }
+  simulator_.get_metadata().get_faults().error_probability = 0.3;
+  for (const auto end_time = simulator_.get_time() + 40s; simulator_.get_time() < end_time; simulator_.run_for(100ms))
+    ASSERT_THAT(fetch_problems(), testing::Not(testing::Contains(testing::HasSubstr("missing or damaged"))));
+  simulator_.get_metadata().get_faults() = {};
+  wait_for_problems(testing::IsEmpty());
+  expect_all_events();
+}
+
 // See journal/bugs/lost-object-cannot-be-accepted.md.
 TEST_F(LossStatusTest, KnownIssueAcceptedLossOfAnArchiveObjectStaysInTheStatus) {
   accept_loss_of_archive_object();
