@@ -67,15 +67,16 @@ TEST_F(LossStatusTest, ArchiveObjectCanBeCopiedBackAfterAnAcceptance) {
 
 // The scrubber reads large segments so slowly that they are archived and deleted before their turn.
 TEST_F(LossStatusTest, FailedReadOfTheCatalogTurnsNoMovedSegmentIntoALoss) {
-  options_.scrub_interval = 30s;
+  options_.scrub_interval = 5min;
   options_.archive_after = 8s;
   start_cluster();
-  for (int round = 0; round < 12; ++round) {
-    append_events(4, 64 * kKiB, false);
-    simulator_.run_for(1s);
+  for (int round = 0; round < 16; ++round) {
+    append_events(8, 64 * kKiB, false);
+    simulator_.run_for(500ms);
   }
-  simulator_.get_metadata().get_faults().error_probability = 0.3;
-  for (const auto end_time = simulator_.get_time() + 40s; simulator_.get_time() < end_time; simulator_.run_for(100ms))
+  wait_until_archived();
+  simulator_.get_metadata().get_faults().error_probability = 0.5;
+  for (const auto end_time = simulator_.get_time() + 1min; simulator_.get_time() < end_time; simulator_.run_for(100ms))
     ASSERT_THAT(fetch_problems(), testing::Not(testing::Contains(testing::HasSubstr("missing or damaged"))));
   simulator_.get_metadata().get_faults() = {};
   wait_for_problems(testing::IsEmpty());
