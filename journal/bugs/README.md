@@ -110,7 +110,7 @@
 - [hidden-rejection-cause](hidden-rejection-cause.md): A keeper without a replica hid the cause of a failed call
 - [host-name-not-hedged](host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
 - [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
-- [http-slow-reader](http-slow-reader.md): An HTTP replay is cut off although its client reads (open)
+- [http-slow-reader](http-slow-reader.md): An HTTP replay was cut off although its client read
 - [id-read-after-accepted-loss](id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-twice-in-one-replay](id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close

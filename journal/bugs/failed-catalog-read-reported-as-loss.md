@@ -5,4 +5,4 @@
 - **Cause.** The scrubber reached an extent after it had been archived and its file deleted. `check_obsolete` answered "not obsolete" if a read of the catalog failed, and the scrubber took that for proof that the file was still needed.
 - **Fix.** `check_obsolete` and `check_manifest_replaced` yield the error. The scrubber then reports that it cannot verify the range, and checks it again. Before, it also forgot a suspect extent until the next pass if its first read failed.
   The collector keeps the object, and the upload verifier uploads it again. The other verifiers already passed such errors on.
-- **Test.** `FailedReadOfTheCatalogTurnsNoMovedSegmentIntoALoss`.
+- **Test.** `FailedReadOfTheCatalogTurnsNoMovedSegmentIntoALoss`, which gets the same report without the fix. Its first version passed either way, because too few segments had moved before their turn.

@@ -2,12 +2,10 @@ import contextlib
 import http.client
 import time
 
-import pytest
-
 from support.http_client import HttpClient, encode_lines, make_story_url
 
 
-def test_a_slow_reader_keeps_its_connection(start_cluster, request):
+def test_a_slow_reader_keeps_its_connection(start_cluster):
     event_count = 20_000
     api = HttpClient(start_cluster(mergers=0, settings={"http.idle_timeout": "5s"}))
     url = make_story_url("slow")
@@ -22,7 +20,4 @@ def test_a_slow_reader_keeps_its_connection(start_cluster, request):
                 if line_count < 600:
                     time.sleep(0.03)  # About 200 KB per http.idle_timeout.
 
-    assert line_count > 0
-    reason = "journal/bugs/http-slow-reader.md"
-    request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
     assert line_count == event_count + 1
