@@ -60,6 +60,9 @@ class MetadataWatch {
 //
 // Belongs to one event loop. Each request's callback runs once, within a few seconds, unless the store is
 // destroyed first. A failed read is kUnavailable.
+//
+// etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read from an old state after a member's pause. A read therefore
+// fails if its reply is older than a revision that the store had reported, or had been told of, when the read began.
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
@@ -72,6 +75,9 @@ class MetadataStore {
   virtual void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) = 0;
   virtual void list_keys(const std::string& prefix, Callback<KeyListing> callback) = 0;
 
+  // Tells the store that another node has seen `revision` in the same generation of the metadata.
+  virtual void require_revision(Revision /*revision*/) {}
+
   // Yields the revision of the commit, or nullopt if a condition did not hold. Neither nullopt nor an error
   // proves that nothing was written: the store repeats slow requests, and one may commit even after the callback.
   // So every transaction needs a condition that its own writes invalidate, or must be safe to apply again later;
@@ -79,7 +85,8 @@ class MetadataStore {
   virtual void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) = 0;
 
   // Reports every change under `prefix` after `revision`, in order, and never splits a transaction between calls.
-  // An error ends the watch: kExpired if the store has compacted those changes, and otherwise kUnavailable.
+  // An error ends the watch: kExpired if the store has compacted the last reported revision, even if the prefix has had
+  // no change since, and otherwise kUnavailable.
   [[nodiscard]] virtual std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                                                   Callback<std::vector<KeyChange>> callback) = 0;
 };

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/logging.h"
+#include "metadata/watch_verifier.h"
 #include "runtime/callback_scope.h"
 
 namespace storylog {
@@ -45,17 +46,54 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
     schedule_delivery();
   }
 
+  void drop_unsent_changes() { revision_ = store_.get_revision(); }
+
+  // Stands for the next of EtcdWatch's periodic probes, which matter only after a compaction.
+  void schedule_probe() {
+    store_.scheduler_.schedule_task(store_.scheduler_.get_random().draw_duration({0s, 2s}),
+                                    scope_.bind([this] { is_checking_ ? schedule_probe() : start_check(); }), &loop_);
+  }
+
  private:
-  void deliver_changes() {
+  bool is_stalled() const {
+    return store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name) ||
+           store_.frozen_states_.contains(loop_.machine_name);
+  }
+
+  void end_watch(const Error& error) {
+    scope_.cancel_callbacks();
+    std::erase(store_.watches_, this);
+    std::exchange(callback_, {})(error);
+  }
+
+  void report_compaction() { end_watch({ErrorCode::kExpired, "the revision of the simulated watch is compacted"}); }
+
+  void start_check() {
+    is_checking_ = true;
+    schedule_check_result(verifier_.start_check(), store_.draw_latency() + store_.draw_latency());
+  }
+
+  void schedule_check_result(Revision revision, Duration delay) {
+    const auto finish_check = [this, revision] {
+      if (is_broken_ || is_stalled()) return schedule_check_result(revision, 20ms);
+      if (revision < store_.compacted_revision_) return report_compaction();
+      is_checking_ = false;
+      report_changes(verifier_.finish_check(store_.get_revision()));
+    };
+    store_.scheduler_.schedule_task(delay, scope_.bind(finish_check), &loop_);
+  }
+
+  void report_changes(std::vector<KeyChange> changes) {
+    if (verifier_.needs_check() && !is_checking_) start_check();
     const auto callback = callback_;  // The callback may destroy the watch.
-    if (is_broken_) return callback(Error{ErrorCode::kUnavailable, "the simulated watch was disconnected"});
-    if (revision_ < store_.compacted_revision_) {
-      return callback(Error{ErrorCode::kExpired, "the revision of the simulated watch is compacted"});
-    }
+    if (!changes.empty()) callback(std::move(changes));
+  }
+
+  void deliver_changes() {
+    if (is_broken_) return end_watch({ErrorCode::kUnavailable, "the simulated watch was disconnected"});
+    if (revision_ < store_.compacted_revision_) return report_compaction();
     is_delivery_scheduled_ = false;
-    if (store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name)) {
-      return schedule_delivery(20ms);
-    }
+    if (is_stalled()) return schedule_delivery(20ms);
     std::vector<KeyChange> changes;
     for (; revision_ < store_.get_revision(); ++revision_.value) {
       for (const KeyChange& change : store_.history_[revision_.value]) {
@@ -64,7 +102,7 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
     }
     for (const KeyChange& change : changes)
       store_.get_key_traffic(prefix_).sent_bytes += change.value.value_or("").size();
-    if (!changes.empty()) callback(std::move(changes));
+    report_changes(verifier_.add_changes(std::move(changes)));
   }
 
   SimulatedMetadata& store_;
@@ -72,7 +110,9 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
   std::string prefix_;
   Revision revision_;
   Callback<std::vector<KeyChange>> callback_;
-  bool is_delivery_scheduled_ = false;  // Stays set after an error, which ends the watch.
+  WatchVerifier verifier_{revision_};
+  bool is_checking_ = false;
+  bool is_delivery_scheduled_ = false;
   bool is_broken_ = false;
   CallbackScope scope_;
 };
@@ -85,7 +125,7 @@ class SimulatedMetadata::Client final : public GuardedStore {
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
     ++store_.get_key_traffic(key).read_count;
     send_read(std::move(callback), [this, key] {
-      std::optional<KeyValue> entry = store_.get_key(key);
+      std::optional<KeyValue> entry = read_key(key);
       if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
       return entry;
     });
@@ -97,7 +137,7 @@ class SimulatedMetadata::Client final : public GuardedStore {
     send_read(std::move(callback), [this, keys] {
       KeyLookups entries;
       for (const std::string& key : keys) {
-        const std::optional<KeyValue>& entry = entries.emplace_back(store_.get_key(key));
+        const std::optional<KeyValue>& entry = entries.emplace_back(read_key(key));
         if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
       }
       return entries;
@@ -107,17 +147,21 @@ class SimulatedMetadata::Client final : public GuardedStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     ++store_.get_key_traffic(prefix).read_count;
     send_read(std::move(callback), [this, prefix] {
-      KeyListing listing = store_.list_keys(prefix);
+      KeyListing listing = read_keys(prefix);
       for (const KeyValue& entry : listing.entries) store_.get_key_traffic(prefix).sent_bytes += entry.value.size();
       return listing;
     });
   }
 
+  void require_revision(Revision revision) override { min_read_revision_ = std::max(min_read_revision_, revision); }
+
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
     count_transaction(transaction);
     Request request = [this, transaction = std::move(transaction), callback = std::move(callback)](bool has_arrived) {
       if (has_arrived && is_guard_violated()) return report_violation(callback);
-      send_reply(callback, execute_transaction(transaction, has_arrived));
+      const Result<std::optional<Revision>> revision = execute_transaction(transaction, has_arrived);
+      if (guard_ && revision && *revision) require_revision(**revision);
+      send_reply(callback, revision);
     };
     if (store_.faults_.transaction_delay == 0s) return send_request(std::move(request));
     scheduler_.schedule_task(store_.faults_.transaction_delay, [this, request] { send_request(request); });
@@ -142,6 +186,24 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
  private:
   using Request = std::function<void(bool has_arrived)>;
+
+  const KeyListing* find_frozen_state() const {
+    const auto state = store_.frozen_states_.find(loop_.machine_name);
+    return state == store_.frozen_states_.end() ? nullptr : &state->second;
+  }
+
+  KeyListing read_keys(const std::string& prefix) const {
+    if (find_frozen_state() == nullptr) return store_.list_keys(prefix);
+    KeyListing listing = *find_frozen_state();
+    std::erase_if(listing.entries, [&](const KeyValue& entry) { return !entry.key.starts_with(prefix); });
+    return listing;
+  }
+
+  std::optional<KeyValue> read_key(const std::string& key) const {
+    if (find_frozen_state() == nullptr) return store_.get_key(key);
+    const std::vector<KeyValue> entries = read_keys(key).entries;
+    return !entries.empty() && entries.front().key == key ? std::optional(entries.front()) : std::nullopt;
+  }
 
   bool is_guard_violated() {
     if (!guard_) return false;
@@ -170,9 +232,11 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
   template <typename T, typename Read>
   void send_read(Callback<T> callback, Read read) {
-    send_request([this, callback = std::move(callback), read = std::move(read)](bool has_arrived) {
+    send_request([this, callback = std::move(callback), read = std::move(read),
+                  min_revision = min_read_revision_](bool has_arrived) {
       if (has_arrived && is_guard_violated()) return report_violation(callback);
-      send_reply(callback, has_arrived ? Result<T>(read()) : Result<T>(make_unavailable_error()));
+      const bool is_stale = find_frozen_state() != nullptr && find_frozen_state()->revision < min_revision;
+      send_reply(callback, has_arrived && !is_stale ? Result<T>(read()) : Result<T>(make_unavailable_error()));
     });
   }
 
@@ -222,6 +286,7 @@ class SimulatedMetadata::Client final : public GuardedStore {
   SeededRandom& random_;
   const SimulatedLoop& loop_;
   std::optional<MetadataGuard> guard_;
+  Revision min_read_revision_;
 };
 
 void SimulatedMetadata::destroy_content() {
@@ -233,6 +298,15 @@ void SimulatedMetadata::destroy_content() {
 
 void SimulatedMetadata::break_watches() {
   for (Watch* watch : watches_) watch->break_connection();
+}
+
+void SimulatedMetadata::compact_history() {
+  compacted_revision_ = get_revision();
+  for (Watch* watch : watches_) watch->schedule_probe();
+}
+
+void SimulatedMetadata::drop_unsent_changes() {
+  for (Watch* watch : watches_) watch->drop_unsent_changes();
 }
 
 std::optional<KeyValue> SimulatedMetadata::get_key(const std::string& key) const {

@@ -46,8 +46,14 @@ class SimulatedMetadata {
   const std::map<std::string, MetadataTraffic>& get_traffic() const { return traffic_; }
   // Ends every watch with an error.
   void break_watches();
-  // Makes every watch fail that has not reached the current revision, or that starts before it.
-  void compact_history() { compacted_revision_ = get_revision(); }
+  // Makes every watch fail that has not reported the current revision, or that starts before it.
+  void compact_history();
+  // Makes every watch skip the changes that it has not sent yet, without an error. etcd before 3.4.31 can do so during
+  // a compaction.
+  void drop_unsent_changes();
+  // Until resume_members, the watches of `machine_name` are silent, and its reads are answered from the current state.
+  void freeze_member(const std::string& machine_name) { frozen_states_[machine_name] = list_keys(""); }
+  void resume_members() { frozen_states_.clear(); }
 
   // Leaves a new, empty store. Requests that are on their way reach that one.
   void destroy_content();
@@ -77,6 +83,7 @@ class SimulatedMetadata {
   std::vector<std::vector<KeyChange>> history_{1};
   Revision compacted_revision_;
   std::vector<Watch*> watches_;
+  std::map<std::string, KeyListing> frozen_states_;  // By the name of the clients' machine.
 };
 
 }  // namespace storylog
