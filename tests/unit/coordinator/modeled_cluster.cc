@@ -40,6 +40,7 @@ StoryId ModeledCluster::add_story(double rate, Duration ramp_time, uint32_t writ
   Story& story = stories_[id];
   story.record = {.story = {id}, .state = StoryState::kActive, .shards = place_shards(1, placement_model_)};
   story.record.shards.front().id = {++last_shard_id_};
+  story.record.shards.front().routes_by_writer = true;
   story.ramp_step_count = ramp_time / kStep;
   story.rate_step = rate / static_cast<double>(story.ramp_step_count);
   story.writer_count = writer_count;
@@ -186,7 +187,10 @@ void ModeledCluster::run_balancer() {
     story.handoff_end_time = now_ + kHandoffDuration;
     statistics_.handoff_count += plan.handoffs.size();
     for (HandoffIntent& handoff : story.record.handoffs) {
-      for (ShardDescriptor& successor : handoff.successors) successor.id = {++last_shard_id_};
+      for (ShardDescriptor& successor : handoff.successors) {
+        successor.id = {++last_shard_id_};
+        successor.routes_by_writer = true;
+      }
     }
   }
   update_load_averages(get_view(), 250ms);
