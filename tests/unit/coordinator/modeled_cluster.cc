@@ -40,7 +40,6 @@ StoryId ModeledCluster::add_story(double rate, Duration ramp_time, uint32_t writ
   Story& story = stories_[id];
   story.record = {.story = {id}, .state = StoryState::kActive, .shards = place_shards(1, placement_model_)};
   story.record.shards.front().id = {++last_shard_id_};
-  story.record.shards.front().routes_by_writer = true;
   story.ramp_step_count = ramp_time / kStep;
   story.rate_step = rate / static_cast<double>(story.ramp_step_count);
   story.writer_count = writer_count;
@@ -189,7 +188,7 @@ void ModeledCluster::run_balancer() {
     for (HandoffIntent& handoff : story.record.handoffs) {
       for (ShardDescriptor& successor : handoff.successors) {
         successor.id = {++last_shard_id_};
-        successor.routes_by_writer = true;
+        successor.routes_by_writer = handoff.sources.front().routes_by_writer || handoff.successors.size() > 1;
       }
     }
   }
