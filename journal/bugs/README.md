@@ -280,3 +280,4 @@
 - [verify-passes-damaged-object](verify-passes-damaged-object.md): An unpublished copy hid a damaged object from `archive verify`
 - [verify-rejects-previous-release-backup](verify-rejects-previous-release-backup.md): A backup's abandoned objects are not ignored if release 0.3.0 did the restore
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
+- [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Remaining cases of the redesigns, found by reading the code
