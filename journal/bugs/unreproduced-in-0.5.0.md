@@ -1,6 +1,6 @@
 # Remaining cases of the redesigns of 0.5.0
 
-The authors of the redesigns found these by reading their code. None has been reproduced, and none has a test.
+The authors and a reviewer of the redesigns found these by reading their code. None has been reproduced, and none has a test.
 
 | Case | Cause | Lead |
 |---|---|---|
@@ -13,3 +13,5 @@ The authors of the redesigns found these by reading their code. None has been re
 | No expiry behind a slow etcd | A step of the running time counts only within 5 s of the previous one, and `set-retention` is conditional on a key that changes every second | Scale both with etcd's latency |
 | `UNAVAILABLE` instead of `DATA_LOSS` | The claim loader does not pass on the cause of a failed read | Pass it on |
 | A slow bucket is unhealthy | The probe must finish within the status request | Accept a probe that began after the request, at the next status |
+| An emptied spool header hides a loss | An empty header looks like one that a power loss caught before its writeback, even after a flush; see [changed-tests-0.5.0](../changed-tests-0.5.0.md) | Record in the segment that the header was synced |
+| Slow coordinators count as a cut | The client stops waiting after 2 s | Relay the lookup through a keeper, and tell silence from a slow reply |
