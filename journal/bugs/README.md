@@ -66,6 +66,7 @@
 - [deleting-story-stores-id-again](deleting-story-stores-id-again.md): A retry got a new timestamp while its story was being deleted
 - [deletion-stuck-after-reopen](deletion-stuck-after-reopen.md): A story that was deleted during a partition's loss stayed `deleting`
 - [denied-member-list](denied-member-list.md): `status` was never healthy if etcd denied the list of its members
+- [described-cutoff-decreases](described-cutoff-decreases.md): `retained_from` decreased between two descriptions
 - [downtime-with-etcd-counts](downtime-with-etcd-counts.md): A downtime counted towards retention if etcd and three nodes outlasted it
 - [drain-after-reboot](drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart

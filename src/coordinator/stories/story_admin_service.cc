@@ -14,6 +14,8 @@ using Wait = StoryDriver::Wait;
 constexpr size_t kPageSize = 1000;
 constexpr Duration kMinAcceptanceWindow = 1ms;
 constexpr Duration kMaxAcceptanceWindow = 1h;
+constexpr Duration kRunningTimeTimeout = 5s;
+constexpr Duration kRunningTimePollInterval = 10ms;
 
 Result<void> validate_settings(const StorySettings& settings) {
   const Duration window = settings.acceptance_window.value_or(kMinAcceptanceWindow);
@@ -89,6 +91,31 @@ Page<ChronicleSummary> list_chronicles(const StoryCache& stories, const ListChro
   return page;
 }
 
+// Succeeds once the confirmer has adopted a running time that ends at or after `min_end`.
+void wait_for_running_time(CoordinatorContext& context, Timestamp min_end, MonotonicTime deadline,
+                           const Callback<void>& callback) {
+  context.confirmer.wait_for_confirmation(CacheConfirmer::Freshness::kCurrent, [=, &context] {
+    if (context.confirmer.get_running_time().end >= min_end) return callback({});
+    if (context.node.runtime.get_monotonic_time() >= deadline) {
+      return callback(make_error(ErrorCode::kUnavailable, "the coordinator has not confirmed its story cache within {}",
+                                 kRunningTimeTimeout));
+    }
+    context.session.schedule_task(kRunningTimePollInterval,
+                                  [=, &context] { wait_for_running_time(context, min_end, deadline, callback); });
+  });
+}
+
+// Succeeds once this coordinator's cutoffs are at least those that any coordinator reported before the call.
+// `wait_for_confirmation` alone does not ensure that, because it times out while the metadata store is slow.
+void confirm_cutoffs(CoordinatorContext& context, const Callback<void>& callback) {
+  const auto on_read = [&context, callback](const Result<StoredRecord<RunningTime>>& applied) {
+    if (!applied) return callback(applied.error());
+    wait_for_running_time(context, applied->record.value_or(RunningTime()).end,
+                          context.node.runtime.get_monotonic_time() + kRunningTimeTimeout, callback);
+  };
+  read_record<RunningTime>(context.node.metadata, kAppliedRunningTimeKey, on_read);
+}
+
 }  // namespace
 
 template <typename Request>
@@ -152,7 +179,11 @@ void StoryAdminService::describe_story(const DescribeStoryRequest& request,
     if (!record) return responder.send_error(record.error());
     if (record->state == StoryState::kDeleted)
       return responder.send_error(make_missing_story_error(record->story.path, &*record));
-    responder.send_reply({summarize_story(*record), make_story_layout(context_, *record)});
+    const auto send_description = [this, responder, record](const Result<void>& confirmed) {
+      if (!confirmed) return responder.send_error(confirmed.error());
+      responder.send_reply({summarize_story(*record), make_story_layout(context_, *record)});
+    };
+    record->retention ? confirm_cutoffs(context_, send_description) : send_description({});
   });
 }
 

@@ -171,6 +171,11 @@ class ExpiryAgreementTest : public OutdatedCacheTest {
     return call_coordinator(ResolveStoryRequest{kStory})->layout.expired_through;
   }
 
+  Timestamp describe_expiry(size_t index) {
+    session_ = sessions_.at(index);
+    return call_coordinator(DescribeStoryRequest{kStory})->layout.expired_through;
+  }
+
   void start_outage() {
     for (const std::string& name : coordinator_names_) cut_link(name, SimulatedMetadata::kMachineName);
   }
@@ -207,6 +212,26 @@ TEST_F(ExpiryAgreementTest, HoldsAtTheStartOfAnOutage) {
   const Timestamp first_expiry = resolve_expiry(1);
   start_outage();
   EXPECT_GE(resolve_expiry(0), first_expiry);
+}
+
+TEST_F(ExpiryAgreementTest, HoldsInDescriptions) {
+  for (size_t index = 0; index < 100; ++index, simulator_.run_for(70ms)) {
+    const Timestamp expiry = resolve_expiry(index % 2);
+    ASSERT_GE(describe_expiry(1 - index % 2), expiry) << index;
+  }
+}
+
+// No other coordinator can confirm the second one's cache.
+TEST_F(ExpiryAgreementTest, HoldsInADescriptionAfterAnOutage) {
+  for (const size_t index : {0, 2}) cut_link(coordinator_names_[1], coordinator_names_[index]);
+  for (Duration cut_duration = 2s; cut_duration < 5s; cut_duration += 500ms) {
+    simulator_.run_for(10s);
+    cut_link(coordinator_names_[1], SimulatedMetadata::kMachineName);
+    simulator_.run_for(cut_duration);
+    const Timestamp expiry = resolve_expiry(0);
+    heal_link(coordinator_names_[1], SimulatedMetadata::kMachineName);
+    ASSERT_GE(describe_expiry(1), expiry) << fmt::format("cut_duration={}", cut_duration);
+  }
 }
 
 TEST_F(ExpiryAgreementTest, HoldsAtTheEndOfAnOutage) {
