@@ -15,3 +15,13 @@ The authors and a reviewer of the redesigns found these by reading their code. N
 | A slow bucket is unhealthy | The probe must finish within the status request | Accept a probe that began after the request, at the next status |
 | An emptied spool header hides a loss | An empty header looks like one that a power loss caught before its writeback, even after a flush; see [changed-tests-0.5.0](../changed-tests-0.5.0.md) | Record in the segment that the header was synced |
 | Slow coordinators count as a cut | The client stops waiting after 2 s | Relay the lookup through a keeper, and tell silence from a slow reply |
+| An old spool stores an expired event again | Its header has no horizon, so it takes one at its first send | Flush before the upgrade |
+
+## Suspicions
+
+Independent testers noted these, and did not confirm them.
+
+- `storylog run`: a `DATA_LOSS` may also leave a successful command's claim unfinished. The `exit` event is not fenced. Ctrl-Z stops only `run`, so the command outlives its lease.
+- `LeaseRenewer` may count one refusal of a token after a long outage as a lost lease.
+- A repeated finish that adds `kind` may succeed without storing that event.
+- The backup name `latest` ignores the cluster id. `backup restore --replace` with a damaged backup may leave an intact archive unusable, and its output omits stories that only segments name.
