@@ -225,7 +225,7 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
   reply->is_confirmed = request.bypasses_cache || context_.confirmer.is_confirmed();
   const auto pending_count = std::make_shared<size_t>(request.stories.size());
   for (const StoryId story : request.stories) {
-    find_story(story, request.bypasses_cache, [=, this](const Result<std::optional<StoryRecord>>& record) {
+    find_story(story, request.bypasses_cache, [=](const Result<std::optional<StoryRecord>>& record) {
       if (record) reply->statuses.push_back(make_story_status(story, *record));
       if (--*pending_count > 0) return;
       responder.send_reply(*reply);
