@@ -12,6 +12,29 @@ resulting cutoff, and `expire_missing_prefix` makes its end the story's cutoff. 
 
 **Extent.** A story's oldest objects, if they are lost and were within a minute of their expiry. With a retention below a minute, that can be all of them.
 
-**Lead.** Mergers now delete a file ten `tiers.collect_interval`s after its expiry, so the archived running time may be sufficient. Untried.
+**Tried: no allowance.** Mergers delete a file ten `tiers.collect_interval`s after its expiry, so the archived running time seemed sufficient. With
+`kMaxUnarchivedRunningTime` at zero the test below passes, but a correct deletion can become `DATA_LOSS`. In the counterexample, a story has a retention of 12 s and
+`tiers.collect_interval` is 200 ms. The cluster is killed as soon as the collector has deleted the story's object. Each cell is one run of `archive verify` and `backup create`:
+
+| `tiers.archive_grace` | Mirror's deferred delay | Allowance of 1 min | No allowance |
+|---|---|---|---|
+| 2 min (default) | 30 s | both succeed | both report `DATA_LOSS` |
+| 1 s | 250 ms | both succeed | both succeed |
+
+The running time and the catalog are deferred keys, and no deletion waits for the archive's mirror. The archive therefore looks the same after a loss and after a deletion
+that its mirror has not recorded, and no change of the reader alone can distinguish them. With the default interval, the deletion delay of 10 min covers the mirror's usual
+lag, but a reader does not know the interval. By the same reasoning, a mirror that stalls for longer than the deletion delay plus the minute already causes a false
+`DATA_LOSS`; that was not reproduced.
+
+**Rejected without a trial.**
+
+- A deferred delay of at most `tiers.collect_interval`. It still depends on timing: a standby takes over the mirror after 3 s or more, which exceeds ten short intervals.
+- A call of `load_mirror` before each deletion. It is exact, but reads all metadata once for each deleted object.
+- A comparison of `find_last_mirror_position` with the catalog's current revision. A busy story's catalog is almost always ahead of the mirror, so its objects would stay.
+
+**Lead.** Establish the invariant that an object is deleted or rewritten for retention only after the archive's mirror proves the expiry. `ArchiveCollector` can load the
+mirror once per pass, keep each story's `apply_retention` result, and treat an entry as expired only below it. `compute_collectable_through` then equals
+`compute_expired_through`, and the `wall_time` parameters that lead to it can go. Releases up to 0.4.0 did not wait for the mirror, so their images (`is_converted` is false)
+still need an allowance. The counterexample should become a test with that change.
 
 **Test.** `test_lost_object_of_a_stopped_cluster_does_not_count_as_expired[120]`.
