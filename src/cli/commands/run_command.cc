@@ -8,6 +8,7 @@
 #include "cli/commands/claim_arguments.h"
 #include "cli/commands/supervised_command.h"
 #include "cli/connection.h"
+#include "client/claims/lease_renewer.h"
 #include "core/format.h"
 #include "core/hash.h"
 #include "runtime/retried_call.h"
@@ -30,11 +31,14 @@ std::string make_unique_owner() {
   return fmt::format("{}:{}", host_name.data(), ::getpid());
 }
 
-// Repeats an idempotent call for as long as the cluster is unavailable.
-auto call_until_answered(const auto& call) {
+// Unlike that of a claim call, the kDataLoss of an append can be permanent.
+bool is_temporary_append_error(ErrorCode code) { return is_retryable(code) || code == ErrorCode::kQuotaExceeded; }
+
+// Repeats an idempotent call for as long as its error satisfies `is_temporary`.
+auto call_until_answered(const auto& call, bool (*is_temporary)(ErrorCode) = is_lease_paused_by) {
   for (;; std::this_thread::sleep_for(kRetryDelay)) {
     auto result = call();
-    if (result || !is_retryable(result.error().code)) return result;
+    if (result || !is_temporary(result.error().code)) return result;
   }
 }
 
@@ -76,9 +80,11 @@ ExitStatus record_exit(const Story& story, const Claim& claim, int exit_status, 
                                                            {"exit_status", exit_status}});
   const std::string operation_id =
       fmt::format("exit/{:016x}/{}", compute_hash64(holder.operation_id), holder.generation);
-  const AppendResult appended = call_until_answered([&] {
-    return story.append({.payload = payload, .kind = "exit", .run_id = claim.run_id, .operation_id = operation_id});
-  });
+  const AppendResult appended = call_until_answered(
+      [&] {
+        return story.append({.payload = payload, .kind = "exit", .run_id = claim.run_id, .operation_id = operation_id});
+      },
+      is_temporary_append_error);
   if (!is_ended) {
     const ClaimUpdate update{.action = exit_status == 0 ? ClaimAction::kFinish : ClaimAction::kRelease};
     const ClaimResult ended = call_until_answered([&] { return story.update_claim(holder, update); });

@@ -15,6 +15,10 @@ constexpr Duration kMaxRetryDelay = 250ms;
 
 }  // namespace
 
+bool is_lease_paused_by(ErrorCode code) {
+  return is_retryable(code) || code == ErrorCode::kDataLoss || code == ErrorCode::kQuotaExceeded;
+}
+
 LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end)
     : session_(session),
       story_path_(std::move(story_path)),
@@ -47,10 +51,8 @@ void LeaseRenewer::handle_renewal(const ClaimResult& result) {
   }
   const Error& error = result.error();
   if (error.code == ErrorCode::kLeaseLost) return finish_renewals(has_holder_ended_claim() ? Result<void>() : error);
-  const bool pauses_lease =
-      is_retryable(error.code) || error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kQuotaExceeded;
   // Any other refusal, such as that of a revoked token, concerns only this holder, whose lease goes on running.
-  if (!pauses_lease && (!lease_ || session_.get_time_until(renewal_time_ + *lease_) == 0ns))
+  if (!is_lease_paused_by(error.code) && (!lease_ || session_.get_time_until(renewal_time_ + *lease_) == 0ns))
     return finish_renewals(error);
   const Duration interval = std::clamp(lease_.value_or(kMinCallTimeout) / 10, kMinRenewalInterval, kMaxRetryDelay);
   timer_->start(session_.get_time_until(call_time_ + interval), [this] { renew_lease(); });

@@ -8,6 +8,9 @@
 
 namespace storylog {
 
+// Returns whether a claim call that fails with `code` shows that no renewal can be stored, so that the lease pauses.
+bool is_lease_paused_by(ErrorCode code);
+
 // Renews a claim at once, and then after each third of its lease. It retries for as long as the cluster is unavailable,
 // because a lease pauses while no renewal can be stored.
 class LeaseRenewer {

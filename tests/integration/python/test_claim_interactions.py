@@ -53,7 +53,6 @@ def exhaust_quota(client, chronicle_name, story):
     wait_until(lambda: not is_quota_exceeded(story))
 
 
-@mark_known_bug("run-abandons-claim-at-quota")
 def test_run_finishes_its_claim_after_a_quota_is_raised(client, chronicle_name, story, start_job):
     job = start_job("echo started; cat")
     job.stdout.readline()
