@@ -28,6 +28,11 @@ LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder
   renew_lease();
 }
 
+void LeaseRenewer::restart_renewals() {
+  if (on_end_) timer_->start(0ns, [this] { renew_lease(); });
+  call_.reset();  // Its reply may precede the change.
+}
+
 void LeaseRenewer::renew_lease() {
   call_time_ = session_.get_runtime().get_monotonic_time();
   const Duration timeout = std::clamp(lease_.value_or(0ns) / kRenewalsPerLease, kMinCallTimeout, kMaxCallTimeout);

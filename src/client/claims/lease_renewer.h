@@ -20,6 +20,9 @@ class LeaseRenewer {
   // allowed inside it.
   LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end);
 
+  // Renews without waiting for the interval, because another call may have changed the claim.
+  void restart_renewals();
+
  private:
   void renew_lease();
   void handle_renewal(const ClaimResult& result);

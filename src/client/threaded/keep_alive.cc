@@ -1,4 +1,9 @@
+#include "client/threaded/keep_alive.h"
+
 #include <atomic>
+#include <limits>
+#include <map>
+#include <tuple>
 
 #include "client/claims/lease_renewer.h"
 #include "client/threaded/client_thread.h"
@@ -20,21 +25,48 @@ class RenewalOutcome {
   Completion<Result<void>> completion_;
 };
 
+// By the story's path, the claim's id and the generation.
+using RenewerMap = std::multimap<std::tuple<std::string, std::string, uint64_t>, LeaseRenewer*>;
+
+// The renewers share the map, because a closing loop may destroy this object before them.
+struct RenewerRegistry {
+  explicit RenewerRegistry(Session& /*session*/) {}
+  std::shared_ptr<RenewerMap> renewers = std::make_shared<RenewerMap>();
+};
+
+std::shared_ptr<RenewerMap> get_renewers(client::ClientLoop& loop) {
+  // allocate_object_id never returns it, and spool_buffer.cc uses 0.
+  constexpr uint64_t kRegistryObjectId = std::numeric_limits<uint64_t>::max();
+  return loop.get_or_create_object<RenewerRegistry>(kRegistryObjectId).renewers;
+}
+
 // Lives on the client's loop, which destroys it when the client is closed.
 class ObservedRenewer {
  public:
-  ObservedRenewer(Session& session, std::string story_path, ClaimHolder holder, std::shared_ptr<RenewalOutcome> outcome)
+  ObservedRenewer(Session& session, const std::string& story_path, const ClaimHolder& holder,
+                  std::shared_ptr<RenewalOutcome> outcome, std::shared_ptr<RenewerMap> renewers)
       : outcome_(std::move(outcome)),
-        renewer_(session, std::move(story_path), std::move(holder),
-                 [this](Result<void> result) { outcome_->set_result(std::move(result)); }) {}
-  ~ObservedRenewer() { outcome_->set_result({}); }
+        renewer_(session, story_path, holder, [this](Result<void> result) { outcome_->set_result(std::move(result)); }),
+        renewers_(std::move(renewers)),
+        entry_(renewers_->emplace(std::tuple(story_path, holder.operation_id, holder.generation), &renewer_)) {}
+  ~ObservedRenewer() {
+    renewers_->erase(entry_);
+    outcome_->set_result({});
+  }
 
  private:
   const std::shared_ptr<RenewalOutcome> outcome_;
   LeaseRenewer renewer_;
+  const std::shared_ptr<RenewerMap> renewers_;
+  const RenewerMap::iterator entry_;
 };
 
 }  // namespace
+
+void client::restart_renewals(ClientLoop& loop, const std::string& story_path, const ClaimHolder& holder) {
+  const auto [first, last] = get_renewers(loop)->equal_range({story_path, holder.operation_id, holder.generation});
+  for (auto entry = first; entry != last; ++entry) entry->second->restart_renewals();
+}
 
 class KeepAliveState {
  public:
@@ -43,7 +75,7 @@ class KeepAliveState {
     client::ClientLoop& loop = *thread_->get_loop();
     const Result<void> posted = loop.post_task(
         [&loop, id = object_id_, story_path = std::move(story_path), holder = std::move(holder), outcome = outcome_] {
-          loop.get_or_create_object<ObservedRenewer>(id, story_path, holder, outcome);
+          loop.get_or_create_object<ObservedRenewer>(id, story_path, holder, outcome, get_renewers(loop));
         });
     if (!posted) outcome_->set_result(posted);
   }

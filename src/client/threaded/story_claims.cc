@@ -1,6 +1,7 @@
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
 #include "client/threaded/client_thread.h"
+#include "client/threaded/keep_alive.h"
 #include "storylog/client.h"
 
 namespace storylog {
@@ -12,11 +13,15 @@ void start_claim_call(client::ClientLoop& loop, const ClaimRequest& request, con
   const Result<void> posted = loop.post_task([&loop, request, callback] {
     const uint64_t id = loop.allocate_object_id();
     const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimCall>(id).cancel_claim(); });
-    loop.get_or_create_object<ClaimCall>(id, request, [&loop, id, write, callback](ClaimResult result) {
-      callback(std::move(result));
-      loop.release_object(id);
-      loop.end_write(write);
-    });
+    const bool sets_lease = request.action == ClaimAction::kRenew && request.options.lease;
+    loop.get_or_create_object<ClaimCall>(id, request,
+                                         [&loop, id, write, callback, sets_lease, path = request.story_path,
+                                          holder = request.holder](ClaimResult result) {
+                                           if (sets_lease) client::restart_renewals(loop, path, holder);
+                                           callback(std::move(result));
+                                           loop.release_object(id);
+                                           loop.end_write(write);
+                                         });
   });
   if (!posted) callback(AppendError{posted.error(), request.holder.operation_id});
 }

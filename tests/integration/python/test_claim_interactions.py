@@ -84,7 +84,6 @@ def test_claim_outlasts_the_retention_while_its_lease_is_paused(client, chronicl
         assert not story.claim("launch", "successor")
 
 
-@mark_known_bug("keep-alive-misses-shorter-lease")
 def test_keep_alive_follows_a_shorter_lease(story):
     claim = story.claim("launch", "agent", lease=600)
     with claim.keep_alive():

@@ -39,6 +39,15 @@ def test_renews_until_the_block_ends(story):
     wait_until(lambda: story.claim("launch", "successor"))
 
 
+def test_renews_while_a_writer_spools(story, tmp_path):
+    claim = story.claim("launch", "agent", lease=600)
+    with story.writer(claim=claim, spool_directory=tmp_path) as writer, claim.keep_alive():
+        writer.append("", kind="probe")
+        writer.flush()
+        claim.renew(lease=0.3)
+        wait_until(lambda: count_renewals(story) >= 8)
+
+
 def test_calls_on_lost_once_after_a_takeover(story):
     story.claim("launch", "agent", lease=0.3)
     calls = threading.Semaphore(0)
