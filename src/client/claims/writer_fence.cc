@@ -8,6 +8,12 @@ namespace {
 constexpr Duration kRenewalTimeout = 2s;
 constexpr Duration kRetryDelay = 100ms;
 
+// A user can replace a token and raise a quota.
+bool is_recoverable(ErrorCode code) {
+  return code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
+         code == ErrorCode::kQuotaExceeded;
+}
+
 }  // namespace
 
 WriterFence::WriterFence(Session& session, std::string story_path, ClaimHolder holder, Task on_change)
@@ -42,6 +48,11 @@ void WriterFence::restrict_request(AppendRequest& request) {
   refresh_bound();
 }
 
+bool WriterFence::has_recoverable_refusal() const {
+  // kInvalidArgument ends once the claim has a lease that is below the retention.
+  return refusal_ && (is_recoverable(refusal_->code) || refusal_->code == ErrorCode::kInvalidArgument);
+}
+
 void WriterFence::handle_renewal(const ClaimResult& result) {
   const ChangeClaimReply reply = call_->get_reply().value_or(ChangeClaimReply());
   call_.reset();
@@ -50,10 +61,8 @@ void WriterFence::handle_renewal(const ClaimResult& result) {
     bound_ = std::max(bound_, reply.stamp_bound);
     refresh_time_ = reply.time + (bound_ - reply.time) / 2;
   } else if (const ErrorCode code = result.error().code; !is_retryable(code) && code != ErrorCode::kDataLoss) {
-    // A user can replace a token and raise a quota, so a writer that has had a bound keeps trying.
-    const bool may_recover = code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
-                             code == ErrorCode::kQuotaExceeded;
-    if (!may_recover || bound_ == Timestamp()) refusal_ = last_error_;
+    // A writer that has had a bound keeps trying after a recoverable error.
+    if (!is_recoverable(code) || bound_ == Timestamp()) refusal_ = last_error_;
     refusal_time_ = std::max(bound_, reply.time);
   }
   if (!result || !can_send()) retry_timer_->start(kRetryDelay, on_change_);

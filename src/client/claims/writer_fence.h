@@ -25,8 +25,13 @@ class WriterFence {
   // Sets the request's stamp bound and, after a refusal, lowers its deadline to a time that no bound exceeds. The
   // keeper then reports each event as a duplicate, or as one that no attempt can store any more.
   void restrict_request(AppendRequest& request);
-  // The error of the events whose deadline has passed, once there will be no further bound.
+  // The error of the events whose deadline has passed, once they will get no further bound.
   const std::optional<Error>& get_refusal() const { return refusal_; }
+  // Returns whether there is a refusal whose cause a user can end, such as a quota.
+  bool has_recoverable_refusal() const;
+  // Allows further bounds. Requires that every event that was sent has its outcome, because the reply to a request with
+  // a lowered deadline says nothing about a later attempt.
+  void clear_refusal() { refusal_.reset(); }
   // Why the last renewal has failed.
   const std::optional<Error>& get_last_error() const { return last_error_; }
 

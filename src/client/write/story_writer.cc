@@ -88,6 +88,11 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     pending_bytes_ += append.size_bytes;
     if (fence_ && !append.is_keeper_stamped)
       return fail_append(append, view, {ErrorCode::kInvalidArgument, "a writer with a claim takes no timestamp"}, {});
+    if (fence_ && fence_->has_recoverable_refusal()) {
+      postponed_bytes_ += append.size_bytes;
+      postponed_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
+      return schedule_step();
+    }
     if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
     unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
     schedule_step();
@@ -113,6 +118,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       sender.expire_batches(runtime_.get_monotonic_time());
       for (AppendBatch& batch : sender.take_batches()) handle_failure(std::move(batch), cancellation_error_);
     }
+    for (HeldEvent& event : take_postponed_events()) fail_event(event, cancellation_error_);
   }
 
   void resume_appends() {
@@ -172,6 +178,23 @@ class StoryWriter::Implementation final : ShardSender::Owner {
         .add_event(event.get_view(), std::move(event.append), event.delivery, std::nullopt);
   }
 
+  std::vector<HeldEvent> take_postponed_events() {
+    postponed_bytes_ = 0;
+    return std::exchange(postponed_events_, {});
+  }
+
+  // The events that follow a refusal get a new renewal, once all earlier events have their outcomes.
+  void admit_postponed_events() {
+    if (!fence_ || postponed_events_.empty()) return;
+    size_t finished_bytes = 0;
+    for (const FinishedAppend& append : finished_appends_) finished_bytes += append.size_bytes;
+    if (pending_bytes_ > finished_bytes + postponed_bytes_) return;
+    fence_->clear_refusal();
+    for (HeldEvent& event : take_postponed_events()) {
+      admit_event(event.get_view(), std::move(event.append), event.delivery.deadline.local_time, std::nullopt);
+    }
+  }
+
   void schedule_step() {
     if (!std::exchange(is_step_scheduled_, true)) runtime_.post_task(scope_.bind([this] { run_step(); }));
   }
@@ -181,6 +204,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     is_step_scheduled_ = false;
     if (is_stopped_) cancel_appends();
     if (!unresolved_events_.empty()) wait_for_layout();
+    admit_postponed_events();
     remove_ended_senders();
     const auto find_shard_id = [this](const HeldEvent& event) { return find_shard(event.append.operation_id).id; };
     for (HeldEvent& event : sequencer_.release_events(find_shard_id)) dispatch_event(event);
@@ -503,6 +527,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   std::vector<HeldEvent> unresolved_events_;
 
   std::optional<client::WriterFence> fence_;
+  std::vector<HeldEvent> postponed_events_;  // Appended during a recoverable refusal of `fence_`.
+  size_t postponed_bytes_ = 0;
   client::RunSequencer sequencer_;
   std::map<ShardId, ShardSender> senders_;
   std::vector<FinishedAppend> finished_appends_;

@@ -63,7 +63,6 @@ def test_run_finishes_its_claim_after_a_quota_is_raised(client, chronicle_name, 
     assert (job.wait(60), story.list_claims("launch")[0].state) == (0, "finished")
 
 
-@mark_known_bug("fenced-writer-keeps-refusal", raises=storylog.QuotaExceededError)
 def test_fenced_writer_continues_after_a_quota_is_raised(client, chronicle_name, story):
     writer = story.writer(claim=story.claim("launch", "agent", lease=600))
     with exhaust_quota(client, chronicle_name, story), contextlib.suppress(storylog.StorylogError):
