@@ -120,6 +120,8 @@ int SupervisedCommand::wait_for_exit(Duration kill_delay) const {
       ::kill(-group_id_, SIGCONT);
     } else if (signal > 0 && signal != SIGCHLD && signal != kStopSignal) {
       ::kill(-group_id_, signal);
+      // A stopped process handles no signal until it is continued.
+      if (signal != SIGUSR1 && signal != SIGUSR2) ::kill(-group_id_, SIGCONT);
     }
     if (stop_time && Clock::now() - *stop_time >= kill_delay) ::kill(-group_id_, SIGKILL);
   }

@@ -104,7 +104,6 @@ def test_run_accepts_a_release_by_its_command_before_the_next_take(story, start_
     assert (job.wait(60), len(story.replay(kinds="exit").events)) == (0, 1)
 
 
-@mark_known_bug("run-cannot-end-stopped-command", raises=subprocess.TimeoutExpired)
 def test_run_terminates_a_stopped_command(start_job):
     job = start_job("echo $$; kill -STOP $$")
     stat_path = Path(f"/proc/{int(job.stdout.readline())}/stat")
