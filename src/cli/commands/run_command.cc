@@ -58,20 +58,13 @@ std::vector<std::string> list_variables(const ClaimArguments& arguments, const C
           fmt::format("STORYLOG_CLAIM_GENERATION={}", holder.generation)};
 }
 
-// Returns whether the command itself has released or finished the claim.
-bool has_holder_ended_claim(const Story& story, const ClaimHolder& holder) {
-  const ClaimListResult statuses =
-      call_until_answered([&] { return story.list_claims(std::vector{holder.operation_id}); });
-  if (!statuses || statuses->front().generation != holder.generation) return false;
-  return statuses->front().state != ClaimState::kExpired;
-}
-
-ExitStatus record_exit(const Story& story, const Claim& claim, int exit_status, Output& output) {
+ExitStatus record_exit(const Story& story, const Claim& claim, const KeepAlive& renewals, int exit_status,
+                       Output& output) {
   const ClaimHolder holder{claim.operation_id, claim.owner, claim.generation, claim.timestamp};
   // A replaced owner stores no event, even if it has not noticed the takeover yet.
   const ClaimResult renewal = call_until_answered([&] { return story.renew_claim(holder); });
-  const bool is_ended =
-      !renewal && renewal.error().code == ErrorCode::kLeaseLost && has_holder_ended_claim(story, holder);
+  // kLeaseLost ends `renewals` too, with success if the command itself has released or finished the claim.
+  const bool is_ended = !renewal && renewal.error().code == ErrorCode::kLeaseLost && renewals.wait();
   if (!renewal && !is_ended) return report_claim_error(renewal.error(), output);
 
   const std::string payload = json::serialize(json::object{{"id", holder.operation_id},
@@ -118,7 +111,7 @@ ExitStatus run_command(const RunArguments& arguments, Output& output) {
     output.report_error(renewals.wait().error());
     return ExitStatus::kRefused;
   }
-  return record_exit(story, *claim, exit_status, output);
+  return record_exit(story, *claim, renewals, exit_status, output);
 }
 
 void declare_run_command(Command& root) {

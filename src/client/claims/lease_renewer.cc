@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/read/shared_read_state.h"
+#include "schema/claim_event.h"
 
 namespace storylog {
 namespace {
@@ -12,6 +13,7 @@ constexpr Duration kMinRenewalInterval = 10ms;
 constexpr Duration kMinCallTimeout = 1s;
 constexpr Duration kMaxCallTimeout = 10s;
 constexpr Duration kMaxRetryDelay = 250ms;
+constexpr Duration kReleaseSearchTimeout = 2s;  // It delays the report of a takeover.
 
 }  // namespace
 
@@ -24,12 +26,14 @@ LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder
       story_path_(std::move(story_path)),
       holder_(std::move(holder)),
       on_end_(std::move(on_end)),
+      held_at_(holder_.timestamp),
       timer_(session.get_runtime().create_timer()) {
   renew_lease();
 }
 
 void LeaseRenewer::restart_renewals() {
-  if (on_end_) timer_->start(0ns, [this] { renew_lease(); });
+  if (!on_end_ || release_reader_) return;
+  timer_->start(0ns, [this] { renew_lease(); });
   call_.reset();  // Its reply may precede the change.
 }
 
@@ -51,11 +55,12 @@ void LeaseRenewer::handle_renewal(const ClaimResult& result) {
     lease_ = claim ? claim->record.lease : std::nullopt;
     if (!lease_) return finish_renewals({});
     renewal_time_ = call_time_;
+    held_at_ = claim.value().record.updated_at;
     const Duration interval = std::max(*lease_ / kRenewalsPerLease, kMinRenewalInterval);
     return timer_->start(session_.get_time_until(renewal_time_ + interval), [this] { renew_lease(); });
   }
   const Error& error = result.error();
-  if (error.code == ErrorCode::kLeaseLost) return finish_renewals(has_holder_ended_claim() ? Result<void>() : error);
+  if (error.code == ErrorCode::kLeaseLost) return has_holder_ended_claim() ? finish_renewals({}) : find_release(error);
   // Any other refusal, such as that of a revoked token, concerns only this holder, whose lease goes on running.
   if (!is_lease_paused_by(error.code) && (!lease_ || session_.get_time_until(renewal_time_ + *lease_) == 0ns))
     return finish_renewals(error);
@@ -73,6 +78,31 @@ bool LeaseRenewer::has_holder_ended_claim() const {
          (record.phase == ClaimPhase::kReleased || record.phase == ClaimPhase::kFinished);
 }
 
-void LeaseRenewer::finish_renewals(Result<void> result) { std::exchange(on_end_, {})(std::move(result)); }
+// After the next take, only the claim's events show that another process has released the holder's generation.
+void LeaseRenewer::find_release(const Error& loss) {
+  const std::optional<ChangeClaimReply>& reply = call_.value().get_reply();
+  if (!reply || !reply->claim || reply->claim->record.generation <= holder_.generation) return finish_renewals(loss);
+  ReplayOptions options{.end = reply->claim->record.taken_at, .timeout = kReleaseSearchTimeout};
+  if (held_at_) options.start = *held_at_;
+  options.filter.kinds = {std::string(get_claim_event_kind(ClaimEventType::kRelease))};
+  const auto handle_event = [this](const Event& event) {
+    const std::optional<ClaimEvent> decoded = decode_claim_event(event);
+    if (!decoded || decoded->type != ClaimEventType::kRelease) return;
+    const ClaimRecord& record = decoded->record;
+    if (record.id == holder_.operation_id && record.owner == holder_.owner && record.generation == holder_.generation)
+      search_result_ = {};
+  };
+  search_result_ = loss;
+  timer_->start(kReleaseSearchTimeout, [this] { finish_renewals(search_result_); });
+  release_reader_ = std::make_unique<client::ClaimEventReader>(
+      session_, story_path_, std::move(options), handle_event,
+      [this](const Result<std::vector<LostRange>>&) { finish_renewals(search_result_); });
+}
+
+void LeaseRenewer::finish_renewals(Result<void> result) {
+  timer_->cancel();
+  release_reader_.reset();
+  std::exchange(on_end_, {})(std::move(result));
+}
 
 }  // namespace storylog

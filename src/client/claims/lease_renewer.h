@@ -5,6 +5,7 @@
 #include <string>
 
 #include "client/claims/claim_call.h"
+#include "client/claims/claim_event_reader.h"
 
 namespace storylog {
 
@@ -27,6 +28,7 @@ class LeaseRenewer {
   void renew_lease();
   void handle_renewal(const ClaimResult& result);
   bool has_holder_ended_claim() const;
+  void find_release(const Error& loss);
   void finish_renewals(Result<void> result);
 
   Session& session_;
@@ -35,8 +37,11 @@ class LeaseRenewer {
   Callback<void> on_end_;
   std::optional<Duration> lease_;  // Of the last successful renewal.
   MonotonicTime call_time_;
-  MonotonicTime renewal_time_;  // When the last successful renewal began.
+  MonotonicTime renewal_time_;        // When the last successful renewal began.
+  std::optional<Timestamp> held_at_;  // A release by the holder has no lower stamp.
+  Result<void> search_result_;        // Of find_release, so far.
   std::optional<ClaimCall> call_;
+  std::unique_ptr<client::ClaimEventReader> release_reader_;
   std::unique_ptr<Timer> timer_;
 };
 

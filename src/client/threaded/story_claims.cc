@@ -17,7 +17,8 @@ void start_claim_call(client::ClientLoop& loop, const ClaimRequest& request, con
     loop.get_or_create_object<ClaimCall>(id, request,
                                          [&loop, id, write, callback, sets_lease, path = request.story_path,
                                           holder = request.holder](ClaimResult result) {
-                                           if (sets_lease) client::restart_renewals(loop, path, holder);
+                                           const bool is_lost = !result && result.error().code == ErrorCode::kLeaseLost;
+                                           if (sets_lease || is_lost) client::restart_renewals(loop, path, holder);
                                            callback(std::move(result));
                                            loop.release_object(id);
                                            loop.end_write(write);

@@ -94,7 +94,6 @@ def test_keep_alive_follows_a_shorter_lease(story):
             time.sleep(0.1)
 
 
-@mark_known_bug("release-by-command-reported-as-loss")
 def test_run_accepts_a_release_by_its_command_before_the_next_take(story, start_job):
     holder = '--owner="$STORYLOG_CLAIM_OWNER" --generation="$STORYLOG_CLAIM_GENERATION"'
     job = start_job(f"{PROGRAM} claims release {story.path} launch {holder}; cat")
