@@ -17,9 +17,7 @@ third batch. After a failed repair, the archive has priority for that file for 1
 
 **Test.** `RepairWithoutUploads.*`, with failing and with hanging uploads. Archive reads work in these tests, and no event is archived before the fault.
 
-**Open.** The fix covers repairs, and drains that need no archive read. An independent tester of the fixes found that a merger with id files of archived events
-still cannot be drained while archive reads hang. It keeps those files until their new holder has [rebuilt them](../../docs/internals/id-index.md) from the archive, since
-removing them earlier would leave one copy. `node drain` is `UNAVAILABLE` at its timeout, and the drain finishes once the archive answers. A fix needs a transfer of id files
-between mergers. `Repair.KnownIssueDrainWaitsForHangingArchiveReads` shows it.
+**Drains.** A merger with id files of archived events still could not be drained while archive reads hung, because it keeps those files until their
+new holder has them, and that holder read the archive. It now [copies the files](../id-file-copies.md). `Repair.DrainNeedsNoArchiveRead` was the expected failure.
 
 **Untried.** A hanging NFS mount.

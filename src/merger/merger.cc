@@ -1,6 +1,7 @@
 #include "merger/merger.h"
 
 #include "core/logging.h"
+#include "merger/ids/id_file_server.h"
 #include "merger/ids/id_maintainer.h"
 #include "merger/ids/id_service.h"
 #include "merger/ids/old_id_file_collector.h"
@@ -62,6 +63,7 @@ struct Merger::Components {
   TierReadService read_service{tiers, scans, archive_scrubber};
   IdSectionReader id_sections{tiers};
   IdIndex id_index{tiers};
+  IdFileServer id_file_server{tiers, id_index};
   IdIndexer id_indexer{tiers, id_sections, id_index};
   IdService id_service{tiers, id_index, id_indexer, scans};
   IdMaintainer id_maintainer{tiers, id_index, id_indexer};

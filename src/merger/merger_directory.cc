@@ -1,6 +1,7 @@
 #include "merger/merger_directory.h"
 
 #include "metadata/machine.h"
+#include "metadata/merger_ranking.h"
 #include "schema/merger_messages.h"
 
 namespace storylog {
@@ -62,6 +63,11 @@ bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
     ++live_count;
   }
   return live_count > 0 && task_index % live_count == own_rank;
+}
+
+bool MergerDirectory::is_first_in_rank(StoryId story) const {
+  const std::vector<NodeEndpoint> first = rank_mergers(story, listing_.mergers, 1);
+  return !first.empty() && first.front().name == context_.self.name;
 }
 
 std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerOperation operation) const {

@@ -34,6 +34,8 @@ class MergerDirectory {
 
   // Divides numbered tasks evenly between the live mergers.
   bool is_assigned_to_self(size_t task_index) const;
+  // Divides stories between the live mergers. While mergers join, a story only moves to one of the new ones.
+  bool is_first_in_rank(StoryId story) const;
 
   // Returns the live mergers that are not draining, suspended or unreachable, in cyclic name order from this one on.
   std::vector<const NodeRecord*> list_available_mergers(MergerOperation operation) const;

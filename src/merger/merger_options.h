@@ -19,9 +19,10 @@ struct MergerOptions {
   uint64_t thread_count = 4;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t read_slice_bytes = kMiB;
-  // A story's id index is divided once its filters are too large to load into a keeper. Only tests change these two.
+  // A story's id index is divided once its filters are too large to load into a keeper. Only tests change these.
   uint64_t min_sliced_id_count = uint64_t{1} << 26;
   uint64_t ids_per_second_per_slice = 25'000;
+  uint64_t max_ids_per_slice = uint64_t{1} << 32;  // Id files of 157 GB.
 
   // Of a merger's own files, whose reads cost no archive traffic.
   Duration get_local_scrub_interval() const { return scrub_interval > 0s && scrub_interval < 1h ? scrub_interval : 1h; }

@@ -37,6 +37,8 @@ class ReplyChannel {
 
   void send_error(const Error& error) const;
   bool is_connected() const;
+  // Equal for the requests of one connection, and null once that is destroyed. Only for comparisons of equality.
+  const void* get_connection_key() const { return connection_.lock().get(); }
   // Returns the reply bytes that wait for this client to read them.
   size_t get_queued_bytes() const;
   // Returns the highest version of the content that a reply may have, which both the caller and the cluster permit.

@@ -30,6 +30,7 @@ void RetriedCall::start_call(const RetryPolicy& policy) {
   is_active_ = true;
   asks_all_nodes_ = false;
   retry_ = {};
+  min_hedge_time_ = now;
   deadline_ = now + policy.timeout;
   // The handler refreshes a stale node list at the report, so it must precede the deadline.
   next_delay_report_ = policy.delay_report_interval == RetryPolicy::kNever
@@ -68,6 +69,12 @@ void RetriedCall::report_stall(const std::string& node_name) {
   asks_all_nodes_ = true;
   deadline_ = runtime_.get_monotonic_time() + policy_.timeout;
   timer_->start(kStallRetryDelay, [this] { continue_call(); });
+}
+
+void RetriedCall::report_progress(Duration hedge_delay) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  deadline_ = now + std::max(policy_.timeout, hedge_delay);
+  min_hedge_time_ = now + hedge_delay;
 }
 
 void RetriedCall::report_lag(const std::string& node_name) {
@@ -163,6 +170,7 @@ void RetriedCall::send_attempts(std::vector<NodeEndpoint> nodes, MonotonicTime n
 
 // Hedging each request in a busy node's queue would multiply the overload.
 bool RetriedCall::is_queued_at_busy_node(MonotonicTime now) const {
+  if (now < min_hedge_time_) return true;
   return shared_health_ != nullptr && std::ranges::any_of(attempts_, [&](const NodeAttempts& attempts) {
            return attempts.pending_count > 0 &&
                   now - attempts.send_time < std::min(policy_.timeout / 2, kMaxQueueingDuration) &&

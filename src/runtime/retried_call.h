@@ -87,6 +87,8 @@ class RetriedCall {
   void report_success(const std::string& node_name);
   // The node is responsive but has no new data. Restarts the timeout and asks all nodes.
   void report_stall(const std::string& node_name);
+  // A node is working on its pending attempt. Restarts the timeout, and starts no hedge for `hedge_delay`.
+  void report_progress(Duration hedge_delay);
   // Makes the node suspect without ending its attempt.
   void report_lag(const std::string& node_name);
   // May run handle_call_failure.
@@ -131,6 +133,7 @@ class RetriedCall {
   Retry retry_;
   MonotonicTime deadline_;
   MonotonicTime next_delay_report_;
+  MonotonicTime min_hedge_time_;
   Error last_failure_;
   std::optional<Error> data_loss_;
   CallbackScope scope_;

@@ -15,7 +15,7 @@ namespace storylog {
 
 // The caller's timeout of each request that may wait for indexing.
 constexpr Duration kIdRequestTimeout = 3s;
-constexpr uint8_t kMaxIdSliceBits = 5;
+constexpr uint8_t kMaxIdSliceBits = 8;
 
 // The ids of a story whose fingerprints have `index` in their lowest `bit_count` bits. By default, all of its ids.
 struct IdSlice {
@@ -24,6 +24,10 @@ struct IdSlice {
   uint8_t index = 0;
 
   bool is_valid() const { return bit_count <= kMaxIdSliceBits && index >> bit_count == 0; }
+  // Returns the slice with `parent_bit_count` <= bit_count bits that contains this one.
+  IdSlice get_parent(uint8_t parent_bit_count) const {
+    return {story, parent_bit_count, static_cast<uint8_t>(index & ((1U << parent_bit_count) - 1))};
+  }
   auto operator<=>(const IdSlice&) const = default;
 
   STORYLOG_FIELDS((1, story), (2, bit_count), (3, index))

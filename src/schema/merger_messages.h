@@ -34,9 +34,12 @@ struct ReadTierReply {
   std::vector<TierSlice> slices;       // Some of what follows. If there are any, the merger does not read ahead.
   std::vector<TimeRange> lost_ranges;  // Those that overlap the page, if the request includes them.
   Timestamp ids_expired_through;       // Of the catalog record that has `merged_through`.
+  // The merger is still working on the page, and the other fields are unset. Repeating the request at once keeps its
+  // position in the queue.
+  bool is_queued = false;
 
   STORYLOG_FIELDS((1, next_position), (2, merged_through), (3, archived_through), (4, blocks), (5, slices),
-                  (6, lost_ranges), (7, ids_expired_through))
+                  (6, lost_ranges), (7, ids_expired_through), (140, is_queued))
 };
 
 // Reads one page of a whole story (all shards) from the merged or archive tier. The merger reads ahead for a
@@ -59,9 +62,10 @@ struct ReadTierRequest {
   bool requests_blocks = false;
   bool includes_lost_ranges = false;  // Returns the surviving events of a lost range instead of kDataLoss.
   EventSelection selection;
+  Duration queued_reply_delay{};  // Unless it is zero, a busy merger sends a reply with is_queued after this time.
 
   STORYLOG_FIELDS((1, story), (2, position), (3, end), (4, filter), (5, max_bytes), (6, tier), (7, accepts_slices),
-                  (8, requests_blocks), (20, includes_lost_ranges), (40, selection))
+                  (8, requests_blocks), (20, includes_lost_ranges), (40, selection), (140, queued_reply_delay))
 };
 
 struct TierWatermarks {

@@ -91,10 +91,14 @@ void IdIndex::write_file(WorkerPool& pool, IdFileDirectory::Draft draft, uint64_
           return callback(make_error(ErrorCode::kUnavailable, "cannot write an id file: {}", id_file.error().message));
         }
         STORYLOG_COVER("ids.id_file_written");
-        id_files_[slice].push_back(*id_file);
-        remove_obsolete_files(slice);
+        add_file(*id_file);
         callback({});
       });
+}
+
+void IdIndex::add_file(const IdFilePointer& id_file) {
+  id_files_[id_file->slice].push_back(id_file);
+  remove_obsolete_files(id_file->slice);
 }
 
 void IdIndex::count_searched_ids(IdSlice slice, size_t id_count) {

@@ -45,6 +45,8 @@ class IdIndex {
   void apply_record(StoryId story, const CatalogRecord& record);
   // `draft` has a slice, a range and the id sections of that range.
   void add_ids(IdFileDirectory::Draft draft, const Callback<void>& callback);
+  // `id_file` is complete in get_directory.
+  void add_file(const IdFilePointer& id_file);
   // Makes a slice that is searched for most new ids keep fewer files, at the cost of more writes.
   void count_searched_ids(IdSlice slice, size_t id_count);
   // Call it after a read of the slice's files has failed.

@@ -13,6 +13,13 @@ constexpr size_t kMaxRebuildStepCount = 16;
 constexpr size_t kFetchesPerStep = 16;
 constexpr size_t kSegmentBytesPerStep = 32 * kMiB;
 
+// Returns whether the ids from `start` on cost less to read from their segments than to copy with a whole id file.
+bool has_few_merged_segments(const CatalogRecord& record, Timestamp start) {
+  const std::span<const Extent> extents = find_extents_from(record.extents, start);
+  return extents.size() <= kFetchesPerStep &&
+         std::ranges::none_of(extents, [](const Extent& extent) { return extent.file && extent.is_archived(); });
+}
+
 }  // namespace
 
 IdIndexer::IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index)
@@ -52,28 +59,44 @@ void IdIndexer::index_slices(const IndexIdsRequest& request, const Responder<Ind
 
 void IdIndexer::extend_index(IdSlice slice, Timestamp end, MonotonicTime deadline, const Callback<void>& callback,
                              const std::vector<Extent>& extents) {
+  const auto pending_callback = std::make_shared<Callback<void>>(callback);
+  const client::TaskId timeout =
+      tiers_.session.schedule_task(deadline + kIdRequestTimeout - tiers_.get_monotonic_time(),
+                                   [=, this] { std::exchange(*pending_callback, {})(record_failure(slice)); });
+  const auto on_finished = [this, pending_callback, timeout](const Result<void>& extended) {
+    if (!*pending_callback) return;
+    tiers_.session.cancel_task(timeout);
+    (*pending_callback)(extended);
+  };
+  run_steps(slice, end, deadline, on_finished, extents);
+}
+
+Error IdIndexer::record_failure(IdSlice slice) {
+  index_.mark_failed(slice.story);
+  return make_error(ErrorCode::kUnavailable, "the ids from {} on are not indexed yet",
+                    index_.get_state(slice).get_indexed_through());
+}
+
+void IdIndexer::run_steps(IdSlice slice, Timestamp end, MonotonicTime deadline, const Callback<void>& callback,
+                          const std::vector<Extent>& extents) {
   const IdSliceState state = index_.get_state(slice);
   if (state.get_indexed_through() >= end) return post_result(tiers_.runtime, callback, Result<void>());
-  if (tiers_.get_monotonic_time() >= deadline || slice.bit_count < state.story_slice_bits) {
-    index_.mark_failed(slice.story);
-    return post_result(
-        tiers_.runtime, callback,
-        make_error(ErrorCode::kUnavailable, "the ids from {} on are not indexed yet", state.get_indexed_through()));
-  }
+  if (tiers_.get_monotonic_time() >= deadline || slice.bit_count < state.story_slice_bits)
+    return post_result(tiers_.runtime, callback, record_failure(slice));
   const std::vector<Extent> segments = select_segments(slice, extents);
   const bool is_update = update_steps_.get_requests().contains(slice) ||
                          (!segments.empty() && !rebuild_steps_.get_requests().contains(slice));
   const auto on_step = [=, this](const Result<void>& step) {
-    if (step) return extend_index(slice, end, deadline, callback, extents);
+    if (step) return run_steps(slice, end, deadline, callback, extents);
     // The segments of an update may have moved or expired since they were listed.
-    if (is_update) return extend_index(slice, end, deadline, callback);
+    if (is_update) return run_steps(slice, end, deadline, callback);
     index_.mark_failed(slice.story);
     callback(step);
   };
   if (is_update) {
     update_steps_.join_request(slice, std::bind_front(&IdIndexer::index_segments, this, slice, segments), on_step);
   } else {
-    rebuild_steps_.join_request(slice, std::bind_front(&IdIndexer::index_listed_segments, this, slice), on_step);
+    rebuild_steps_.join_request(slice, std::bind_front(&IdIndexer::run_rebuild_step, this, slice), on_step);
   }
 }
 
@@ -85,6 +108,19 @@ std::vector<Extent> IdIndexer::select_segments(IdSlice slice, std::span<const Ex
     size_bytes += segments.emplace_back(extent).bytes.size_bytes;
   }
   return segments;
+}
+
+void IdIndexer::run_rebuild_step(IdSlice slice, const Callback<void>& callback) {
+  const Timestamp start = index_.get_state(slice).get_indexed_through();
+  tiers_.catalog.read_record(slice.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
+    if (!record) return callback(record.error());
+    index_.apply_record(slice.story, **record);
+    if (index_.get_state(slice).get_indexed_through() != start) return callback({});
+    if (has_few_merged_segments(**record, start)) return index_listed_segments(slice, callback);
+    copier_.copy_files(slice, [=, this](const Result<void>& copied) {
+      copied ? callback(copied) : index_listed_segments(slice, callback);
+    });
+  });
 }
 
 void IdIndexer::index_listed_segments(IdSlice slice, const Callback<void>& callback) {
@@ -99,12 +135,7 @@ void IdIndexer::index_listed_segments(IdSlice slice, const Callback<void>& callb
     if (!segments.empty()) return index_segments(slice, segments, on_indexed);
     callback(make_error(ErrorCode::kUnavailable, "story {} has no segment to index at {}", slice.story, start));
   };
-  tiers_.catalog.read_record(slice.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
-    if (!record) return callback(record.error());
-    index_.apply_record(slice.story, **record);
-    if (start < (*record)->expired_through) return callback({});
-    tiers_.locator.list_segments(slice.story, start, Freshness::kCached, on_listed);
-  });
+  tiers_.locator.list_segments(slice.story, start, Freshness::kCached, on_listed);
 }
 
 void IdIndexer::index_segments(IdSlice slice, const std::vector<Extent>& segments, const Callback<void>& callback) {

@@ -2,19 +2,23 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "merger/catalog/catalog_storage.h"
 #include "merger/catalog/expiry.h"
 #include "merger/ids/id_notifier.h"
 #include "metadata/id_holders.h"
-#include "metadata/keys.h"
 #include "runtime/concurrent_loop.h"
-#include "runtime/post_result.h"
 
 namespace storylog {
 namespace {
 
-constexpr size_t kConcurrency = 4;
+constexpr size_t kConcurrency = 8;
+// A longer repair is queued again, so that large stories cannot occupy all slots.
+constexpr Duration kRepairTimeSlice = 30s;
+constexpr size_t kMaxAnnouncedSliceCount = 8192;
+// By then the receiver has the sender's list of mergers, and the publications that the sender had.
+constexpr Duration kAnnouncementDelay = 1500ms;
 constexpr Duration kRetryDelay = 1s;
+// Each slice adds requests to every batch of lookups, so only the size of an index leads to more.
+constexpr uint8_t kMaxRateSliceBits = 5;
 // A busy story's index is always a little behind its catalog record.
 constexpr Duration kMinReportedDuration = 5s;
 
@@ -25,19 +29,18 @@ IdMaintainer::IdMaintainer(Tiers& tiers, IdIndex& index, IdIndexer& indexer)
         run_maintenance();
       }) {
   tiers.health->add_check(std::bind_front(&IdMaintainer::report_problems, this));
+  tiers.server.register_handler<AnnounceIdSlicesRequest>(std::bind_front(&IdMaintainer::handle_announcement, this));
+  // A lookup needs the story's catalog record, and must not wait for the metadata store.
+  for (const StoryId story : index.list_stories()) schedule_repair(story);
 }
 
 void IdMaintainer::run_maintenance() {
   if (!tiers_.directory.is_live(tiers_.self.disk)) return;
   const MonotonicTime now = tiers_.get_monotonic_time();
-  const auto get_disk = [](const NodeStatus& merger) { return merger.node.disk; };
-  const std::vector<NodeStatus> previous = std::exchange(eligible_holders_, list_eligible_id_holders(tiers_));
-  if (!std::ranges::equal(previous, eligible_holders_, {}, get_disk, get_disk)) next_sweep_time_ = now;
-  if (now >= next_sweep_time_ && !std::exchange(is_sweeping_, true)) {
-    next_sweep_time_ = now + tiers_.options.get_local_scrub_interval();
-    tiers_.metadata.list_keys(std::string(kStoryPathPrefix), [this](const Result<KeyListing>& story_paths) {
-      story_paths ? sweep_stories(*story_paths) : finish_sweep(story_paths.error());
-    });
+  if (update_membership() || now >= next_announcement_time_) {
+    next_announcement_time_ = now + tiers_.options.collect_interval;
+    announce_slices();
+    for (const StoryId story : index_.list_stories()) review_slices(story);
   }
   if (now >= next_review_time_) review_files();
   for (const StoryId story : index_.take_failed_stories()) schedule_repair(story);
@@ -45,35 +48,59 @@ void IdMaintainer::run_maintenance() {
     repairs_.join_request(story, std::bind_front(&IdMaintainer::start_repair, this, story), {});
 }
 
-// Reads the catalog records of the stories that have files here, or whose first slice this merger holds. Such a merger
-// notifies the holders of the other slices.
-void IdMaintainer::sweep_stories(const KeyListing& story_paths) {
-  std::set<StoryId> stories = index_.list_stories();
-  for (const KeyValue& entry : story_paths.entries) stories.insert(parse_story_id_suffix(entry.key));
-  run_operations(
-      tiers_.runtime, stories.size(), kConcurrency,
-      [this, list = std::vector(stories.begin(), stories.end())](size_t index, const Callback<void>& callback) {
-        check_story(list[index], callback);
-      },
-      std::bind_front(&IdMaintainer::finish_sweep, this));
+bool IdMaintainer::update_membership() {
+  std::vector<IncarnationId> incarnations;
+  for (const NodeStatus& merger : tiers_.directory.get_mergers()) {
+    if (merger.is_live) incarnations.push_back(merger.node.incarnation);
+  }
+  const bool have_processes_changed = std::exchange(live_incarnations_, incarnations) != incarnations;
+  const auto get_disk = [](const NodeStatus& merger) { return merger.node.disk; };
+  const std::vector<NodeStatus> previous = std::exchange(eligible_holders_, list_eligible_id_holders(tiers_));
+  return have_processes_changed || !std::ranges::equal(previous, eligible_holders_, {}, get_disk, get_disk);
 }
 
-void IdMaintainer::finish_sweep(const Result<void>& result) {
-  is_sweeping_ = false;
-  if (!result) next_sweep_time_ = std::min(next_sweep_time_, tiers_.get_monotonic_time() + 5 * kRetryDelay);
+// The next announcement replaces one that is lost.
+void IdMaintainer::announce_slices() {
+  std::map<std::string, AnnounceIdSlicesRequest> requests;
+  const auto send_request = [&](const std::string& name) {
+    for (const NodeStatus& merger : tiers_.directory.get_mergers()) {
+      if (!merger.is_live || merger.node.name != name) continue;
+      tiers_.get_rpc_client().call(merger.node.address, requests.at(name), kMergerCallTimeout,
+                                   [](const Result<EmptyReply>& /*reply*/) {});
+    }
+    requests.erase(name);
+  };
+  for (const StoryId story : index_.list_stories()) {
+    for (const IdSlice slice : index_.list_slices(story)) {
+      const IdSliceState state = index_.get_state(slice);
+      for (const NodeEndpoint& holder : select_id_holders(slice, eligible_holders_)) {
+        if (holder.name == tiers_.self.name) continue;
+        std::vector<AnnouncedIdSlice>& slices = requests[holder.name].slices;
+        slices.push_back({slice, state.id_files.back()->range.end, state.lost_through.value_or(Timestamp())});
+        if (slices.size() == kMaxAnnouncedSliceCount) send_request(holder.name);
+      }
+    }
+  }
+  while (!requests.empty()) send_request(std::string(requests.begin()->first));
 }
 
-void IdMaintainer::check_story(StoryId story, const Callback<void>& callback) {
-  if (index_.list_slices(story).empty() && !is_holder({story}))
-    return post_result(tiers_.runtime, callback, Result<void>());
-  tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
-    if (!record) return callback(record.error());
-    index_.apply_record(story, **record);
-    if (lacks_ids(story, **record)) schedule_repair(story, *record);
-    review_slices(story);
-    if ((*record)->id_slice_bits > 0 && is_holder({story})) notify_id_holders(tiers_, {{story, *record}}, [] {});
-    callback({});
+void IdMaintainer::handle_announcement(AnnounceIdSlicesRequest request) {
+  std::erase_if(request.slices, [this](const AnnouncedIdSlice& announced) { return !is_behind(announced); });
+  if (request.slices.empty()) return;
+  tiers_.session.schedule_task(kAnnouncementDelay, [this, slices = std::move(request.slices)] {
+    for (const AnnouncedIdSlice& announced : slices) {
+      if (!is_behind(announced) || !is_holder(announced.slice)) continue;
+      STORYLOG_COVER("ids.slice_announced");
+      schedule_repair(announced.slice.story);
+    }
   });
+}
+
+bool IdMaintainer::is_behind(const AnnouncedIdSlice& announced) const {
+  const IdSliceState state = index_.get_state(announced.slice);
+  return announced.slice.is_valid() && announced.slice.bit_count >= state.story_slice_bits &&
+         (state.get_indexed_through() < announced.indexed_through ||
+          state.lost_through.value_or(Timestamp()) < announced.lost_through);
 }
 
 // Reads only the catalog records of the stories whose oldest file is due to expire.
@@ -89,7 +116,6 @@ void IdMaintainer::review_files() {
     for (const StoryId story : index_.list_stories()) {
       if (const CatalogRecordPointer record = tiers_.catalog.find_cached_record(story))
         index_.apply_record(story, *record);
-      review_slices(story);
     }
   });
 }
@@ -125,7 +151,7 @@ void IdMaintainer::repair_story(StoryId story, const CatalogRecordPointer& recor
   schedule_repair(story, record);
   const std::vector<IdSlice> slices = list_held_slices(story, record->id_slice_bits);
   const auto extend_slice = [=, this](size_t index, const Callback<void>& on_extended) {
-    indexer_.extend_index(slices[index], record->merged_through, MonotonicTime::max(), on_extended);
+    indexer_.extend_index(slices[index], record->merged_through, tiers_.get_monotonic_time() + kRepairTimeSlice, on_extended);
   };
   run_operations(tiers_.runtime, slices.size(), SIZE_MAX, extend_slice, [=, this](const Result<void>& extended) {
     if (!extended) return callback(extended);
@@ -196,11 +222,13 @@ uint8_t IdMaintainer::plan_slice_bits(StoryId story) const {
     for (const IdFilePointer& id_file : id_files) id_count += id_file->id_count;
     slice_bits = std::max(slice_bits, slice.bit_count);
     if (id_count << slice.bit_count < tiers_.options.min_sliced_id_count) continue;
+    while (slice_bits < kMaxIdSliceBits && id_count >> (slice_bits - slice.bit_count) >= tiers_.options.max_ids_per_slice)
+      ++slice_bits;
     // The first file starts at the epoch, so it says nothing about the rate.
     const std::chrono::duration<double> duration = id_files.back()->range.end - id_files.front()->range.end + 1s;
     const auto ids_per_second = static_cast<uint64_t>(
         static_cast<double>((id_count - id_files.front()->id_count) << slice.bit_count) / duration.count());
-    while (slice_bits < kMaxIdSliceBits && ids_per_second > tiers_.options.ids_per_second_per_slice << slice_bits &&
+    while (slice_bits < kMaxRateSliceBits && ids_per_second > tiers_.options.ids_per_second_per_slice << slice_bits &&
            eligible_holders_.size() > kIdHolderCount << slice_bits)
       ++slice_bits;
   }

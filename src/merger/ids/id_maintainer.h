@@ -5,11 +5,13 @@
 #include <vector>
 
 #include "merger/ids/id_indexer.h"
+#include "schema/id_transfer_messages.h"
 
 namespace storylog {
 
 // Makes this merger's id files match the slices that it holds, also for stories that publish nothing: it rebuilds
 // missing files, removes expired ones, hands over those of other holders, and divides a large story into slices.
+// It learns of a slice that it lacks from a publication, or from a merger that has the slice, and lists no stories.
 class IdMaintainer {
  public:
   IdMaintainer(Tiers& tiers, IdIndex& index, IdIndexer& indexer);
@@ -22,9 +24,11 @@ class IdMaintainer {
   };
 
   void run_maintenance();
-  void sweep_stories(const KeyListing& story_paths);
-  void finish_sweep(const Result<void>& result);
-  void check_story(StoryId story, const Callback<void>& callback);
+  // Returns whether a merger has joined, left, returned or restarted since the last call.
+  bool update_membership();
+  void announce_slices();
+  void handle_announcement(AnnounceIdSlicesRequest request);
+  bool is_behind(const AnnouncedIdSlice& announced) const;
   void review_files();
   void review_slices(StoryId story);
   void start_repair(StoryId story, const Callback<void>& on_done);
@@ -46,11 +50,11 @@ class IdMaintainer {
   IdIndex& index_;
   IdIndexer& indexer_;
   std::vector<NodeStatus> eligible_holders_;
+  std::vector<IncarnationId> live_incarnations_;
   std::map<StoryId, PendingRepair> pending_repairs_;
   RequestCoalescer<StoryId, void> repairs_;
-  MonotonicTime next_sweep_time_;
+  MonotonicTime next_announcement_time_;
   MonotonicTime next_review_time_;
-  bool is_sweeping_ = false;
   PeriodicTimer timer_;
 };
 

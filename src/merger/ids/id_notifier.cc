@@ -6,11 +6,19 @@
 namespace storylog {
 namespace {
 
+constexpr size_t kMaxSlicesPerRequest = 1024;
+// Replacing a holder copies about a terabyte, so a reboot must not start it: ten minutes by default.
+constexpr int kHolderTimeoutFactor = 20;
+
+enum class ExtentSelection { kMerged, kAll };
+
 // A holder that is current needs only these extents, and reads the catalog if it needs more.
-CatalogRecord copy_with_newest_extents(const CatalogRecord& record) {
+CatalogRecord copy_with_newest_extents(const CatalogRecord& record, ExtentSelection selection) {
   constexpr Duration kNewestDuration = 5s;
-  const auto first =
-      std::ranges::lower_bound(record.extents, record.merged_through - kNewestDuration, {}, &Extent::end);
+  auto first = record.extents.end();
+  while (first != record.extents.begin() && first[-1].end >= record.merged_through - kNewestDuration &&
+         (selection == ExtentSelection::kAll || !first[-1].file || !first[-1].is_archived()))
+    --first;
   return {record.expired_through,
           record.merged_through,
           {first, record.extents.end()},
@@ -18,45 +26,32 @@ CatalogRecord copy_with_newest_extents(const CatalogRecord& record) {
           record.id_slice_bits};
 }
 
-}  // namespace
-
-std::vector<NodeStatus> list_eligible_id_holders(const Tiers& tiers) {
-  std::vector<NodeStatus> eligible;
-  for (const NodeStatus& merger : tiers.directory.get_mergers()) {
-    if (merger.state == NodeState::kActive && (merger.is_live || merger.absent_for < tiers.options.repair_after))
-      eligible.emplace_back(merger).is_live = true;
-  }
-  return eligible;
-}
-
-std::vector<NodeEndpoint> select_id_holders(IdSlice slice, const std::vector<NodeStatus>& eligible) {
-  std::vector<NodeEndpoint> holders = rank_id_holders(slice, eligible);
-  holders.resize(std::min(holders.size(), kIdHolderCount));
-  return holders;
-}
-
-std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count) {
+std::vector<IdSlice> list_current_slices(const CatalogRecords& records) {
   std::vector<IdSlice> slices;
-  for (IdSlice slice{story, bit_count}; slice.is_valid(); ++slice.index) slices.push_back(slice);
+  for (const auto& [story, record] : records)
+    std::ranges::copy(list_id_slices(story, record->id_slice_bits), std::back_inserter(slices));
   return slices;
 }
 
-void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
+void send_notifications(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records, ExtentSelection selection,
                        const std::function<void(const IndexIdsReply&)>& callback) {
   const std::vector<NodeStatus> eligible = list_eligible_id_holders(tiers);
-  std::map<std::string, IndexIdsRequest> requests_by_name;
+  std::map<std::string, std::vector<IndexIdsRequest>> requests_by_name;
   for (const IdSlice slice : slices) {
-    for (const NodeEndpoint& holder : select_id_holders(slice, eligible))
-      requests_by_name[holder.name].slices.push_back({slice, copy_with_newest_extents(*records.at(slice.story))});
+    for (const NodeEndpoint& holder : select_id_holders(slice, eligible)) {
+      std::vector<IndexIdsRequest>& requests = requests_by_name[holder.name];
+      if (requests.empty() || requests.back().slices.size() == kMaxSlicesPerRequest) requests.emplace_back();
+      requests.back().slices.push_back({slice, copy_with_newest_extents(*records.at(slice.story), selection)});
+    }
   }
   std::vector<std::pair<Address, IndexIdsRequest>> requests;
   for (const NodeStatus& merger : tiers.directory.get_mergers()) {
-    if (merger.is_live && requests_by_name.contains(merger.node.name))
-      requests.emplace_back(merger.node.address, std::move(requests_by_name.at(merger.node.name)));
+    if (!merger.is_live || !requests_by_name.contains(merger.node.name)) continue;
+    auto entry = requests_by_name.extract(merger.node.name);
+    for (IndexIdsRequest& request : entry.mapped()) requests.emplace_back(merger.node.address, std::move(request));
   }
   const size_t request_count = requests.size();
-  const auto total =
-      std::make_shared<IndexIdsReply>(IndexIdsReply{.is_complete = request_count == requests_by_name.size()});
+  const auto total = std::make_shared<IndexIdsReply>(IndexIdsReply{.is_complete = requests_by_name.empty()});
   auto send_request = [&tiers, requests = std::move(requests), total](size_t index, const Task& on_done) {
     tiers.get_rpc_client().call(requests[index].first, requests[index].second, kIdRequestTimeout,
                                 [total, on_done](const Result<IndexIdsReply>& reply) {
@@ -70,11 +65,46 @@ void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const C
                       [total, callback] { callback(*total); });
 }
 
-void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done) {
+}  // namespace
+
+std::vector<NodeStatus> list_eligible_id_holders(const Tiers& tiers) {
+  const Duration timeout = kHolderTimeoutFactor * tiers.options.repair_after;
+  std::vector<NodeStatus> eligible;
+  for (const NodeStatus& merger : tiers.directory.get_mergers()) {
+    if (merger.state == NodeState::kActive && (merger.is_live || merger.absent_for < timeout))
+      eligible.emplace_back(merger).is_live = true;
+  }
+  return eligible;
+}
+
+std::vector<NodeEndpoint> select_id_holders(IdSlice slice, const std::vector<NodeStatus>& eligible) {
+  std::vector<NodeEndpoint> holders = rank_id_holders(slice, eligible);
+  holders.resize(std::min(holders.size(), kIdHolderCount));
+  return holders;
+}
+
+std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count) {
   std::vector<IdSlice> slices;
-  for (const auto& [story, record] : records)
-    std::ranges::copy(list_id_slices(story, record->id_slice_bits), std::back_inserter(slices));
-  notify_id_holders(tiers, slices, records, [on_done](const IndexIdsReply& /*reply*/) { on_done(); });
+  for (size_t index = 0; bit_count <= kMaxIdSliceBits && index >> bit_count == 0; ++index)
+    slices.push_back({story, bit_count, static_cast<uint8_t>(index)});
+  return slices;
+}
+
+// A new holder copies the ids of an archived extent from another merger.
+void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
+                       const std::function<void(const IndexIdsReply&)>& callback) {
+  send_notifications(tiers, slices, records, ExtentSelection::kMerged, callback);
+}
+
+void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done) {
+  send_notifications(tiers, list_current_slices(records), records, ExtentSelection::kAll,
+                     [on_done](const IndexIdsReply& /*reply*/) { on_done(); });
+}
+
+void check_id_holders(Tiers& tiers, const CatalogRecords& records) {
+  std::vector<IdSlice> slices = list_current_slices(records);
+  std::erase_if(slices, [&](IdSlice slice) { return records.at(slice.story)->extents.empty(); });
+  notify_id_holders(tiers, slices, records, [](const IndexIdsReply& /*reply*/) {});
 }
 
 }  // namespace storylog

@@ -10,7 +10,7 @@
 namespace storylog {
 
 // Returns the mergers that may hold id files, all marked as live: those that are neither draining nor have been absent
-// for tiers.repair_after.
+// for 20 times tiers.repair_after.
 std::vector<NodeStatus> list_eligible_id_holders(const Tiers& tiers);
 
 // Returns the holders of `slice` among the `eligible` mergers.
@@ -19,11 +19,14 @@ std::vector<NodeEndpoint> select_id_holders(IdSlice slice, const std::vector<Nod
 std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count);
 
 // Makes the holders of `slices` index them as far as `records` say that their stories are published. Yields whether
-// all have done so, after at most kIdRequestTimeout.
+// all have done so, after at most kIdRequestTimeout. It does not wait for a holder that must copy id files.
 void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
                        const std::function<void(const IndexIdsReply&)>& callback);
 
-// Does that for all slices of the stories of `records`.
+// Does that for all slices of the stories of `records`, which have just changed.
 void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done);
+
+// Does that for stories that may have been idle for long, so that an index is rebuilt even if no merger has it.
+void check_id_holders(Tiers& tiers, const CatalogRecords& records);
 
 }  // namespace storylog

@@ -104,6 +104,8 @@ void IdService::prepare_index(IdSlice slice, Timestamp end, Freshness freshness,
     if (!record) return callback(record.error());
     index_.apply_record(slice.story, **record);
     if (slice.bit_count < index_.get_state(slice).story_slice_bits) return callback({});
+    if (indexer_.has_long_transfer(slice) && index_.get_state(slice).get_indexed_through() < end)
+      return callback(Error{ErrorCode::kUnavailable, "the id files are being copied from another merger"});
     indexer_.extend_index(slice, end, tiers_.get_monotonic_time() + kIdRequestTimeout / 2, callback);
   });
 }

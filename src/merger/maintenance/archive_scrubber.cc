@@ -4,6 +4,7 @@
 
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
+#include "merger/ids/id_notifier.h"
 #include "merger/maintenance/scrub_pace.h"
 #include "metadata/keys.h"
 #include "runtime/files.h"
@@ -129,7 +130,7 @@ void ArchiveScrubber::start_pass() {
     std::set<StoryId> stories;
     for (const KeyValue& entry : listing->entries) {
       const StoryId story = parse_story_id_suffix(entry.key);
-      if (tiers_.directory.is_assigned_to_self(story.value)) stories.insert(story);
+      if (tiers_.directory.is_first_in_rank(story)) stories.insert(story);
     }
     tiers_.catalog.read_records(stories, Freshness::kCurrent,
                                 std::bind_front(&ArchiveScrubber::plan_pass, this, stories));
@@ -138,6 +139,7 @@ void ArchiveScrubber::start_pass() {
 
 // The first pass after a restart continues at the saved position, and wraps around.
 void ArchiveScrubber::plan_pass(const std::set<StoryId>& stories, const CatalogRecords& records) {
+  check_id_holders(tiers_, records);
   if (!std::exchange(is_first_pass_, false)) state_.story = {};
   Checks earlier_checks;
   for (const StoryId story : stories) {

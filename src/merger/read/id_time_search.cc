@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "merger/ids/id_notifier.h"
 #include "merger/read/record_refresher.h"
 #include "metadata/id_holders.h"
 #include "runtime/concurrent_loop.h"
@@ -69,11 +70,8 @@ void find_id_times(Tiers& tiers, const ReadTierRequest& request, const CatalogRe
   const uint64_t abandonment_count = catalog_record.abandonment_count;
   const auto search = std::make_shared<IdTimeSearch>();
   const TimeRange range{request.position.timestamp, end};
-  for (uint8_t index = 0; index >> id_slice_bits == 0; ++index)
-    search->slices.push_back({.slice = {request.story, id_slice_bits, index},
-                              .range = range,
-                              .indexed_range = range,
-                              .finds_all_events = true});
+  for (const IdSlice slice : list_id_slices(request.story, id_slice_bits))
+    search->slices.push_back({.slice = slice, .range = range, .indexed_range = range, .finds_all_events = true});
   for (const std::string& operation_id : request.selection.operation_ids) {
     const IdFingerprint fingerprint = compute_id_fingerprint(operation_id);
     search->operation_ids.emplace(fingerprint, operation_id);

@@ -60,6 +60,13 @@ void IdFileCursor::seek_key(IdKey key) {
     position_ = std::ranges::lower_bound(locations_, key, {}, &IdLocation::key) - locations_.begin();
 }
 
+std::span<const IdLocation> IdFileCursor::read_locations_at(uint64_t block_index) {
+  next_block_index_ = block_index;
+  read_blocks();
+  position_ = locations_.size();
+  return locations_;
+}
+
 bool IdFileCursor::read_blocks() {
   locations_.clear();
   position_ = 0;

@@ -47,6 +47,9 @@ class IdFileCursor {
   void advance_position() { ++position_; }
   // Skips the locations whose key is below `key`.
   void seek_key(IdKey key);
+  // Returns the locations of at least one read from `block_index` on, and moves past them.
+  std::span<const IdLocation> read_locations_at(uint64_t block_index);
+  uint64_t get_next_block_index() const { return next_block_index_; }
   Result<void> get_status() const { return file_ ? Result<void>() : file_.error(); }
 
  private:

@@ -33,13 +33,15 @@ IdFilePointer parse_file_name(std::string_view name) {
   return id_file->slice.is_valid() && make_file_name(*id_file) == name ? id_file : nullptr;
 }
 
+bool is_in_slice(const IdLocation& location, IdSlice slice) {
+  return select_id_slice(slice.story, slice.bit_count, location.get_fingerprint()) == slice;
+}
+
 std::vector<IdLocation> sort_section_locations(const IdFileDirectory::Draft& draft) {
-  const IdSlice slice = draft.slice;
   std::vector<IdLocation> locations;
   for (const auto& section : draft.sections) {
-    std::ranges::copy_if(*section, std::back_inserter(locations), [slice](const IdLocation& location) {
-      return select_id_slice(slice.story, slice.bit_count, location.get_fingerprint()) == slice;
-    });
+    std::ranges::copy_if(*section, std::back_inserter(locations),
+                         [&](const IdLocation& location) { return is_in_slice(location, draft.slice); });
   }
   std::ranges::sort(locations);
   return locations;
@@ -56,6 +58,17 @@ IdFileCursor* select_next_input(std::vector<IdFileCursor>& inputs) {
     lowest = location;
   }
   return selected;
+}
+
+Result<void> merge_inputs(std::vector<IdFileCursor> inputs, PendingIdFile& output) {
+  while (IdFileCursor* input = select_next_input(inputs)) {
+    if (auto added = output.add_location(*input->get_location()); !added) return added;
+    input->advance_position();
+  }
+  for (const IdFileCursor& input : inputs) {
+    if (auto status = input.get_status(); !status) return status;
+  }
+  return {};
 }
 
 }  // namespace
@@ -86,55 +99,29 @@ void IdFileDirectory::remove_file(const IdFile& id_file) const {
 
 Result<IdFilePointer> IdFileDirectory::write_file(const Draft& draft, uint64_t reserve_bytes) const {
   std::vector<IdLocation> locations = sort_section_locations(draft);
-  const auto id_file = std::make_shared<IdFile>();
-  id_file->slice = draft.slice;
-  id_file->range = draft.range;
-  id_file->nonce = draft.nonce;
-  id_file->id_count = locations.size();
+  uint64_t max_id_count = locations.size();
   std::vector<IdFileCursor> inputs;
   inputs.emplace_back(std::move(locations));
   for (const IdFilePointer& input : draft.id_files) {
     inputs.push_back(open_cursor(*input, kBlocksPerSequentialRead));
-    id_file->id_count += input->id_count;
+    max_id_count += input->id_count;
   }
-
-  if (!has_directory_) {
-    if (auto created = file_system_.create_directories(path_); !created) return created.error();
-    has_directory_ = true;
-  }
-  const Result<DiskSpace> space = file_system_.get_disk_space(path_);
-  if (!space) return space.error();
-  if (space->available_bytes < reserve_bytes + id_file->id_count * sizeof(IdLocation) * 5 / 4) {
-    return make_error(ErrorCode::kOverloaded, "the disk has no room for {} ids: available_bytes={}", id_file->id_count,
-                      space->available_bytes);
-  }
-  const std::string temporary_path = fmt::format("{}/{:016x}.tmp", path_, draft.nonce);
-  Result<void> result = write_content(temporary_path, *id_file, std::move(inputs));
-  if (result) result = file_system_.rename_file(temporary_path, make_path(*id_file));
-  if (result && !id_file->is_small()) result = file_system_.sync_directory(path_);
-  if (result) return IdFilePointer(id_file);
-  std::ignore = file_system_.remove_file(temporary_path);
-  remove_file(*id_file);
-  return result.error();
+  PendingIdFile file(*this, draft.slice, draft.range, draft.nonce);
+  const Result<void> created = file.create_file(max_id_count, reserve_bytes);
+  return file.finish_file(created ? merge_inputs(std::move(inputs), file) : created);
 }
 
-Result<void> IdFileDirectory::write_content(const std::string& path, IdFile& id_file,
-                                            std::vector<IdFileCursor> inputs) const {
-  const auto file = file_system_.open_file(path, OpenMode::kTruncate);
-  if (!file) return file.error();
-  IdFileWriter writer(id_file, **file);
-  std::optional<IdLocation> previous;
-  while (IdFileCursor* input = select_next_input(inputs)) {
-    if (is_cancelled_) return Error{ErrorCode::kUnavailable, "the merger is stopping"};
-    const IdLocation location = *input->get_location();
-    input->advance_position();
-    if (!id_file.range.contains(location.timestamp) || std::exchange(previous, location) == location) continue;
-    if (auto added = writer.add_location(location); !added) return added;
+Result<IdFilePage> IdFileDirectory::read_page(const IdFile& id_file, IdSlice slice, uint64_t block_index,
+                                              size_t block_count) const {
+  IdFileCursor cursor = open_cursor(id_file, block_count);
+  const std::span<const IdLocation> locations = cursor.read_locations_at(block_index);
+  if (auto status = cursor.get_status(); !status) return status.error();
+  IdFilePage page{.next_block_index = cursor.get_next_block_index()};
+  page.location_bytes.reserve(locations.size_bytes());
+  for (const IdLocation& location : locations) {
+    if (is_in_slice(location, slice)) page.location_bytes.append(view_bytes(location));
   }
-  for (const IdFileCursor& input : inputs) {
-    if (auto status = input.get_status(); !status) return status;
-  }
-  return writer.finish_file();
+  return page;
 }
 
 Result<void> IdFileDirectory::find_keys(const IdFile& id_file, std::span<const IdKey> keys,
@@ -166,6 +153,64 @@ Result<IdFilterPart> IdFileDirectory::build_filter_part(std::span<const IdFilePo
     if (auto status = cursor.get_status(); !status) return status.error();
   }
   return part;
+}
+
+PendingIdFile::PendingIdFile(const IdFileDirectory& directory, IdSlice slice, TimeRange range, uint64_t nonce)
+    : directory_(directory), temporary_path_(fmt::format("{}/{:016x}.tmp", directory.path_, nonce)) {
+  id_file_->slice = slice;
+  id_file_->range = range;
+  id_file_->nonce = nonce;
+}
+
+Result<void> PendingIdFile::create_file(uint64_t max_id_count, uint64_t reserve_bytes) {
+  FileSystem& file_system = directory_.file_system_;
+  if (!directory_.has_directory_) {
+    if (auto created = file_system.create_directories(directory_.path_); !created) return created;
+    directory_.has_directory_ = true;
+  }
+  const Result<DiskSpace> space = file_system.get_disk_space(directory_.path_);
+  if (!space) return space.error();
+  if (space->available_bytes < reserve_bytes + max_id_count * sizeof(IdLocation) * 5 / 4) {
+    return make_error(ErrorCode::kOverloaded, "the disk has no room for {} ids: available_bytes={}", max_id_count,
+                      space->available_bytes);
+  }
+  Result<std::shared_ptr<File>> file = file_system.open_file(temporary_path_, OpenMode::kTruncate);
+  if (!file) return file.error();
+  file_ = std::move(*file);
+  id_file_->id_count = max_id_count;
+  writer_.emplace(*id_file_, *file_);
+  return {};
+}
+
+Result<void> PendingIdFile::add_location(const IdLocation& location) {
+  if (directory_.is_cancelled_) return Error{ErrorCode::kUnavailable, "the merger is stopping"};
+  if (previous_location_ && location.key < previous_location_->key)
+    return make_error(ErrorCode::kDataLoss, "the id key {:x} follows {:x}", location.key, previous_location_->key);
+  if (!id_file_->range.contains(location.timestamp) || std::exchange(previous_location_, location) == location)
+    return {};
+  return writer_.value().add_location(location);
+}
+
+Result<void> PendingIdFile::add_page(std::string_view location_bytes) {
+  if (location_bytes.size() % sizeof(IdLocation) != 0)
+    return make_error(ErrorCode::kDataLoss, "a page of id locations has {} bytes", location_bytes.size());
+  for (size_t offset = 0; offset < location_bytes.size(); offset += sizeof(IdLocation)) {
+    if (auto added = add_location(load_value<IdLocation>(location_bytes.data() + offset)); !added) return added;
+  }
+  return {};
+}
+
+Result<IdFilePointer> PendingIdFile::finish_file(Result<void> status) {
+  FileSystem& file_system = directory_.file_system_;
+  if (status) status = writer_.value().finish_file();
+  writer_.reset();
+  file_.reset();
+  if (status) status = file_system.rename_file(temporary_path_, directory_.make_path(*id_file_));
+  if (status && !id_file_->is_small()) status = file_system.sync_directory(directory_.path_);
+  if (status) return IdFilePointer(id_file_);
+  std::ignore = file_system.remove_file(temporary_path_);
+  directory_.remove_file(*id_file_);
+  return status.error();
 }
 
 }  // namespace storylog

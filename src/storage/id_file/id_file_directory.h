@@ -1,11 +1,18 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "storage/id_file/id_file.h"
 #include "storage/id_file/id_filter.h"
 
 namespace storylog {
+
+// A part of an id file, as it travels between mergers.
+struct IdFilePage {
+  std::string location_bytes;  // An ascending array of IdLocations.
+  uint64_t next_block_index = 0;
+};
 
 // The id files on one merger's disk. Blocking and thread-safe.
 class IdFileDirectory {
@@ -35,16 +42,42 @@ class IdFileDirectory {
   // Returns one part of the IdFilter with `block_count` blocks that has all keys of `id_files`.
   Result<IdFilterPart> build_filter_part(std::span<const IdFilePointer> id_files, uint32_t block_count,
                                          uint32_t part_index) const;
+  // Returns the locations of `slice` in about `block_count` blocks from `block_index` on.
+  Result<IdFilePage> read_page(const IdFile& id_file, IdSlice slice, uint64_t block_index, size_t block_count) const;
 
  private:
+  friend class PendingIdFile;
+
   std::string make_path(const IdFile& id_file) const;
   IdFileCursor open_cursor(const IdFile& id_file, size_t blocks_per_read) const;
-  Result<void> write_content(const std::string& path, IdFile& id_file, std::vector<IdFileCursor> inputs) const;
 
   FileSystem& file_system_;
   const std::string path_;
   mutable std::atomic<bool> has_directory_ = false;
   std::atomic<bool> is_cancelled_ = false;
+};
+
+// An id file that is being written under a temporary name. All methods block, and calls must not overlap.
+class PendingIdFile {
+ public:
+  PendingIdFile(const IdFileDirectory& directory, IdSlice slice, TimeRange range, uint64_t nonce);
+
+  // Fails with kOverloaded if `max_id_count` ids would leave less than `reserve_bytes` of the disk free.
+  Result<void> create_file(uint64_t max_id_count, uint64_t reserve_bytes);
+  // Skips a repeated location, and one outside the file's range. Fails if the order is not ascending.
+  Result<void> add_location(const IdLocation& location);
+  // Adds IdFilePage::location_bytes.
+  Result<void> add_page(std::string_view location_bytes);
+  // Gives the file its name. If `status` or that fails, it removes the file and returns the error.
+  Result<IdFilePointer> finish_file(Result<void> status);
+
+ private:
+  const IdFileDirectory& directory_;
+  const std::shared_ptr<IdFile> id_file_ = std::make_shared<IdFile>();
+  const std::string temporary_path_;
+  std::shared_ptr<File> file_;
+  std::optional<IdFileWriter> writer_;
+  std::optional<IdLocation> previous_location_;
 };
 
 }  // namespace storylog

@@ -97,6 +97,35 @@ TEST_F(IdFileTest, SlicesPartitionTheIds) {
   EXPECT_EQ(id_count, 1000);
 }
 
+TEST_F(IdFileTest, PagesCopyExactlyOneSlice) {
+  IdFileDirectory::Draft draft = make_draft(0, 10'000);
+  const IdFilePointer source = write_file(draft);
+  draft.slice = {draft.slice.story, 2, 3};
+  PendingIdFile file(directory_, draft.slice, draft.range, 1);
+  ASSERT_TRUE(file.create_file(source->id_count / 4, 0));
+  for (uint64_t block_index = 0; block_index < source->block_count;) {
+    const IdFilePage page = *directory_.read_page(*source, draft.slice, block_index, 7);
+    ASSERT_TRUE(file.add_page(page.location_bytes));
+    block_index = page.next_block_index;
+  }
+  const IdFilePointer copy = *file.finish_file({});
+  const IdFilePointer expected = write_file(draft);
+  EXPECT_EQ(copy->id_count, expected->id_count);
+  for (int64_t time = 0; time < 10'000; ++time)
+    ASSERT_EQ(find_key(*copy, make_key(time)), find_key(*expected, make_key(time)));
+}
+
+TEST_F(IdFileTest, RejectsPagesThatAreOutOfOrderOrTruncated) {
+  const IdFilePointer source = write_file(make_draft(0, 1000));
+  const std::string page = directory_.read_page(*source, source->slice, 0, 2)->location_bytes;
+  PendingIdFile file(directory_, source->slice, source->range, 1);
+  ASSERT_TRUE(file.create_file(source->id_count, 0));
+  EXPECT_FALSE(file.add_page(std::string_view(page).substr(1)));
+  ASSERT_TRUE(file.add_page(page));
+  EXPECT_FALSE(file.finish_file(file.add_page(page)));
+  EXPECT_EQ(file_system_.list_directory("/data/ids-v2")->size(), 1);
+}
+
 TEST_F(IdFileTest, FilterHasNoFalseNegativesAndFewFalsePositives) {
   constexpr int kKeyCount = 500'000;
   const std::array id_files = {write_file(make_draft(0, 1000)), write_file(make_draft(1000, kKeyCount))};

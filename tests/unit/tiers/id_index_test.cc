@@ -252,24 +252,22 @@ TEST_F(IdIndexTest, KnownIssueLookupReadsFewSegmentsWhileBothHoldersAreDown) {
 }
 
 TEST_F(IdIndexTest, ReplacesAnAbsentHolderOfAnIdleStoryUntilItReturns) {
+  options_.repair_after = 30s;
   start_cluster();
   archive_ids("old");
   const std::vector<Host*> holders = list_id_holders();
   set_archive_outage(true);
   stop_host(*holders[0]);
-  simulator_.run_for(20s);
-  EXPECT_THAT(fetch_problems(), Contains(HasSubstr("operation id index")));
-  set_archive_outage(false);
-  simulator_.run_for(20s);
-  EXPECT_THAT(fetch_problems(), Not(Contains(HasSubstr("operation id index"))));
+  simulator_.run_for(9min);
+  EXPECT_LT(append_ids("old"), 100ms);
+  ASSERT_EQ(list_id_holders(), holders);
+  simulator_.run_for(70s);
   ASSERT_EQ(list_id_holders().size(), 3);
 
-  set_archive_outage(true);
   stop_host(*holders[1]);
   EXPECT_LT(append_ids("old"), 100ms);
-  set_archive_outage(false);
   for (Host* holder : holders) holder->restart_time = {};
-  EXPECT_TRUE(simulator_.run_until([&] { return list_id_holders() == holders; }, 30s));
+  EXPECT_TRUE(simulator_.run_until([&] { return list_id_holders() == holders; }, 60s));
 }
 
 TEST_F(IdIndexTest, AFormerHolderAnswersUntilTheNewOnesAreComplete) {
@@ -277,13 +275,106 @@ TEST_F(IdIndexTest, AFormerHolderAnswersUntilTheNewOnesAreComplete) {
   archive_ids("old");
   const std::vector<Host*> former_holders = list_id_holders();
   set_archive_outage(true);
+  for (Host* holder : former_holders) holder->machine.get_disk().get_faults().hung_pool_name = "id-serve";
   for (int count = 0; count < 60; ++count) cluster_->start_host(NodeRole::kMerger);
   simulator_.run_for(20s);
+  EXPECT_THAT(fetch_problems(), Contains(HasSubstr("operation id index")));
   EXPECT_LT(append_ids("old"), 200ms);
-  set_archive_outage(false);
-  simulator_.run_for(20s);
+  for (Host* holder : former_holders) holder->machine.get_disk().get_faults().hung_pool_name = {};
+  simulator_.run_for(50s);
+  EXPECT_THAT(fetch_problems(), Not(Contains(HasSubstr("operation id index"))));
   EXPECT_EQ(list_id_holders().size(), 2);
   EXPECT_THAT(list_id_holders(), Not(Contains(testing::AnyOfArray(former_holders))));
+  EXPECT_LT(append_ids("old"), 200ms);
+}
+
+// One holder of an index of several pages has lost its disk.
+class IdFileCopyTest : public IdIndexTest {
+ protected:
+  static constexpr size_t kIdCount = 40'000;
+
+  void SetUp() override {
+    start_cluster();
+    archive_ids("old", kIdCount);
+    archive_ids("later");
+    source_ = list_id_holders().at(0);
+    target_ = list_id_holders().at(1);
+    target_->machine.kill_processes();
+    for (const std::string& path : list_id_files(*target_)) target_->machine.get_disk().relink_file(path, "", nullptr);
+  }
+
+  // Asks only the target, which must answer from its own files.
+  size_t count_ids_at_target() {
+    IdSearch search{{layout_.story.id}, {}, {{}, end_}, {{}, end_}};
+    for (const auto& [operation_id, timestamp] : timestamps_)
+      search.ids.push_back({compute_id_fingerprint(operation_id)});
+    const Result<FindIdsReply> reply = wait_for_result<FindIdsReply>([&](auto callback) {
+      session_->get_rpc_client().call(target_->get_name() + ":7400", FindIdsRequest{{search}}, 10s, callback);
+    });
+    if (!reply || reply->results.at(0).status != IdSearchStatus::kComplete) return 0;
+    EXPECT_EQ(reply->results[0].records.size(), timestamps_.size());
+    return reply->results[0].records.size();
+  }
+
+  Host* source_ = nullptr;
+  Host* target_ = nullptr;
+};
+
+TEST_F(IdFileCopyTest, NeedsNoArchive) {
+  set_archive_outage(true);
+  simulator_.run_for(10s);
+  EXPECT_EQ(count_ids_at_target(), timestamps_.size());
+}
+
+TEST_F(IdFileCopyTest, ADamagedSourceIsReplacedByTheArchive) {
+  for (const std::string& path : list_id_files(*source_))
+    source_->machine.get_disk().find_file(path)->damage_end(0, true);
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_ids_at_target(), timestamps_.size());
+}
+
+TEST_F(IdFileCopyTest, AnInterruptedCopyNeverAnswers) {
+  set_archive_outage(true);
+  source_->machine.get_disk().get_faults().job_latency = {400ms, 400ms};
+  const auto has_temporary_file = [&] {
+    return testing::Value(target_->machine.get_disk().list_directory("/data/ids-v2"),
+                          Contains(testing::EndsWith(".tmp")));
+  };
+  ASSERT_TRUE(simulator_.run_until(has_temporary_file, 20s));
+  simulator_.run_for(600ms);
+  stop_host(*source_);
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_ids_at_target(), 0);
+  EXPECT_FALSE(has_temporary_file());
+  source_->restart_time = {};
+  simulator_.run_for(20s);
+  EXPECT_EQ(count_ids_at_target(), timestamps_.size());
+}
+
+TEST_F(IdIndexTest, RebuildsTheIndexOfAnIdleStoryThatNoMergerHas) {
+  start_cluster();
+  archive_ids("old");
+  for (Host* merger : list_mergers()) {
+    merger->machine.kill_processes();
+    for (const std::string& path : list_id_files(*merger)) merger->machine.get_disk().relink_file(path, "", nullptr);
+  }
+  simulator_.run_for(20s);
+  EXPECT_EQ(list_id_holders().size(), 2);
+  set_archive_outage(true);
+  EXPECT_LT(append_ids("old"), 200ms);
+}
+
+TEST_F(IdIndexTest, DividesAnIndexBySizeInto256SlicesWithoutTheArchive) {
+  options_.min_sliced_id_count = 1;
+  options_.max_ids_per_slice = 2;
+  options_.collect_interval = 1min;
+  start_cluster();
+  archive_ids("old", 2000);
+  set_archive_outage(true);
+  ASSERT_EQ(get_catalog_record().id_slice_bits, 0);
+  simulator_.run_for(3min);
+  EXPECT_EQ(get_catalog_record().id_slice_bits, kMaxIdSliceBits);
+  EXPECT_LT(append_ids("old", 2000), 1s);
 }
 
 TEST_F(IdIndexTest, RebuildsDamagedFilesOfBothHolders) {

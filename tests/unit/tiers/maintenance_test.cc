@@ -91,8 +91,8 @@ TEST_P(RepairWithoutUploads, FinishesADrain) {
 
 INSTANTIATE_TEST_SUITE_P(, RepairWithoutUploads, testing::Bool());
 
-// The merger keeps its id files until their new holder has rebuilt them from the archive.
-TEST_F(Repair, KnownIssueDrainWaitsForHangingArchiveReads) {
+// The merger keeps its id files until their new holder has copied them.
+TEST_F(Repair, DrainNeedsNoArchiveRead) {
   start_cluster();
   simulator_.run_for(10s);
   append_events();
@@ -103,11 +103,9 @@ TEST_F(Repair, KnownIssueDrainWaitsForHangingArchiveReads) {
     return wait_for_result<void>([&](auto callback) { change_node(*session_, request, 60s, callback); });
   };
   for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = "archive-read";
-  const bool is_drained = drain_merger().has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_drained), "is_drained");
+  EXPECT_TRUE(drain_merger());
 
   for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = {};
-  EXPECT_TRUE(drain_merger());
   expect_all_events();
 }
 
