@@ -283,7 +283,7 @@
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
 - [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Remaining cases of the redesigns, found by reading the code
 - [fenced-writer-keeps-refusal](fenced-writer-keeps-refusal.md): A fenced writer keeps a refusal whose cause has ended
-- [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md): A generated id from a clock that is ahead is stored again (open)
+- [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md): A generated id from a clock that was ahead was stored again
 - [keep-alive-misses-shorter-lease](keep-alive-misses-shorter-lease.md): `keep_alive` misses a shorter lease
 - [lease-runs-without-coordinators](lease-runs-without-coordinators.md): A lease runs for up to 3 s while all coordinators are down
 - [lost-object-counts-as-expired](lost-object-counts-as-expired.md): A lost archive object counts as expired (open)
@@ -291,5 +291,5 @@
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded
 - [run-cannot-end-stopped-command](run-cannot-end-stopped-command.md): A signal to `storylog run` does not end a stopped command
-- [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refuses events that it has never sent (open)
+- [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refused events that it had never sent
 - [stale-take-revokes-pool-member](stale-take-revokes-pool-member.md): A stale take revokes an expired member of its pool

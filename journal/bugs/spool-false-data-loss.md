@@ -16,3 +16,7 @@
 **A second case, in 0.4.0.** The fix assumed that a power loss leaves all unsynced files empty, but Linux orders no writeback between files. With the segment on the disk and its header not,
 `spool flush` stored all events and exited with `DATA_LOSS`. An empty or zeroed header is now never damage, and the sender writes it again. A missing header still is, so the listing
 gives the file that it creates for one a single byte. The "emptied" case of the damage test became a truncation to 20 bytes. Test: `test_a_power_loss_that_keeps_only_the_segment_is_not_damage`.
+
+**That fix hid losses.** With an emptied header and a segment that was cut between two frames, `spool flush` succeeded, even if a flush had synced both. The first sync of a log's events
+now creates an empty `*.synced` file, and beside that file an empty header is damage. A mark inside the segment would be cut off with it. Earlier releases wrote no such file, so their empty
+header is damage if a segment has their frames, as in 0.4.0. Tests: `test_an_emptied_header_does_not_hide_a_truncated_segment` and `test_an_emptied_header_of_a_released_spool_is_reported`.

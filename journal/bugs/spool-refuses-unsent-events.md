@@ -1,4 +1,4 @@
-# A spool refuses events that it has never sent (open)
+# A spool refused events that it had never sent
 
 **Found by** an independent tester of the retry horizons, on 0.5.0.
 
@@ -13,7 +13,7 @@ that time. The next flush refused 939 events: all but the 61 that had been sent.
 **Cause.** `SpoolLog::record_attempt` removes the attempt limit. Only `SpoolBuffer::confirm_outage` sets one, and only for the writer's own logs. The next sender therefore
 takes the whole log for attempted.
 
-**Lead.** A sender of an ended log could raise the limit in steps instead of removing it. Untried.
+**Fix.** The sender of an ended log raises the limit to what it has read instead of removing it: 64 KiB until its first result, and then up to 10 MiB a step.
 
 **Test.** `test_spool_stores_a_backlog_that_no_sender_has_attempted[True]`.
 
@@ -25,6 +25,6 @@ the id floor and would have been retained for an hour.
 **Cause.** A new log has no attempt limit, and its horizon is 10 min before its creation by the wall clock (`estimate_id_horizon`). Any floor of the last 10 min exceeds that,
 as does an older one if the host's clock is behind.
 
-**Lead.** The boot id could show that the header is current, and thus that no request was sent. Untried.
+**Fix.** A new log starts with a limit that excludes all its events, and its first request waits for the sync that removes it.
 
 **Test.** `test_spool_stores_an_event_that_is_newer_than_all_dropped_ids[True]`.

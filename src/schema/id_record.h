@@ -29,6 +29,10 @@ struct IdRecord {
 constexpr Duration kMaxIdLead = 50ms;
 constexpr Duration kMaxIdLag = 2s;
 
+// The retry horizon of an event that an earlier call may have stored at any time. For a generated id, the leader
+// derives a higher one from the id's time.
+constexpr Timestamp kUnknownRetryHorizon{};
+
 // Returns whether an event must be listed in an id file, because its id does not imply its timestamp.
 inline bool needs_id_record(std::string_view operation_id, Timestamp timestamp) {
   const std::optional<GeneratedId> id = parse_generated_id(operation_id);

@@ -116,18 +116,7 @@ def test_lost_object_of_a_stopped_cluster_does_not_count_as_expired(
     assert [result.records[-1].get("error") for result in results] == ["DATA_LOSS"] * 3
 
 
-@pytest.mark.parametrize(
-    "clock_offset_seconds",
-    [
-        0,
-        pytest.param(
-            60,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the horizon assumes that an id leads its event by 50 ms"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("clock_offset_seconds", [0, 60])
 def test_retry_of_a_dropped_generated_id_is_expired(start_cluster, tmp_path, clock_offset_seconds):
     cluster = start_cluster(settings=FAST_SETTINGS)
     with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -150,18 +139,7 @@ def test_retry_of_a_dropped_generated_id_is_expired(start_cluster, tmp_path, clo
     assert outcome == "expired"
 
 
-@pytest.mark.parametrize(
-    "has_dropped_ids",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a new log's horizon is 10 min before its creation"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_dropped_ids", [False, True])
 def test_spool_stores_an_event_that_is_newer_than_all_dropped_ids(cluster, tmp_path, has_dropped_ids):
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         client.admin().create_story(STORY, retention=3600)
@@ -172,18 +150,7 @@ def test_spool_stores_an_event_that_is_newer_than_all_dropped_ids(cluster, tmp_p
         assert [event.payload for event in replay_steps(client.story(STORY))] == [b"last"], result.records
 
 
-@pytest.mark.parametrize(
-    "has_failed_flush",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="`spool flush` removes the attempt limit and sets no new one"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_failed_flush", [False, True])
 def test_spool_stores_a_backlog_that_no_sender_has_attempted(cluster, tmp_path, has_failed_flush):
     event_count = 1000
     with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -200,3 +167,21 @@ def test_spool_stores_a_backlog_that_no_sender_has_attempted(cluster, tmp_path, 
         report = flush_spool(cluster, tmp_path / "spool").records[-1]
     # An unanswered sender attempts only the first 64 KiB.
     assert report["refused_count"] < event_count / 2
+
+
+def test_spool_without_a_header_stores_no_event_again_if_its_clock_is_ahead(cluster, tmp_path):
+    spool_directory = tmp_path / "spool"
+    program = """
+import os, sys, storylog
+writer = storylog.connect(sys.argv[1]).story("lab/run").writer(spool_directory=sys.argv[2])
+writer.append("first", kind="step", operation_id="step-0").result()
+os._exit(0)
+"""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)} | make_clock_environment(3600)
+    subprocess.run([sys.executable, "-c", program, cluster.endpoint, spool_directory], env=environment, check=True)
+    (header,) = spool_directory.glob("*.spool")
+    header.write_bytes(b"")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        drop_operation_ids(client, STORY)
+        assert flush_spool(cluster, spool_directory).records[-1]["stored_count"] == 0
+        assert not replay_steps(client.story(STORY))

@@ -28,6 +28,14 @@ def start_job(endpoint, spool, body, **environment):
     return subprocess.Popen(command, env=os.environ | environment, stdout=subprocess.PIPE, text=True)
 
 
+def make_stall_environment(control_directory):
+    return {
+        "LD_PRELOAD": "libfsync_stall.so",
+        "LD_LIBRARY_PATH": str(TEST_BINARY_DIRECTORY),
+        "STORYLOG_FSYNC_STALL_DIRECTORY": str(control_directory),
+    }
+
+
 def test_a_backlog_is_synced_while_acknowledgements_arrive(cluster, tmp_path):
     cluster.append_events(STORY, [{"payload": 0}])
     cluster.run_client_command("chronicle", "set-quota", "lab", "--events-per-second", "50")
@@ -38,12 +46,7 @@ def test_a_backlog_is_synced_while_acknowledgements_arrive(cluster, tmp_path):
             writer.append(0)
             time.sleep(0.005)
     """
-    environment = {
-        "LD_PRELOAD": "libfsync_stall.so",
-        "LD_LIBRARY_PATH": str(TEST_BINARY_DIRECTORY),
-        "STORYLOG_FSYNC_STALL_DIRECTORY": str(tmp_path),
-    }
-    with start_job(cluster.endpoint, tmp_path / "spool", body, **environment) as job:
+    with start_job(cluster.endpoint, tmp_path / "spool", body, **make_stall_environment(tmp_path)) as job:
         try:
             job.stdout.readline()
             control_file = tmp_path / str(job.pid)
@@ -53,6 +56,26 @@ def test_a_backlog_is_synced_while_acknowledgements_arrive(cluster, tmp_path):
                 control_file.unlink()
         finally:
             job.kill()
+
+
+def test_the_first_request_waits_for_the_sync_of_the_header(cluster, tmp_path):
+    cluster.append_events(STORY, [{"payload": 0}])
+    body = f"""
+        import os
+        control_path = "{tmp_path}/%d" % os.getpid()
+        open(control_path, "w").close()
+        future = writer.append(1)
+        while os.path.getsize(control_path) == 0:
+            assert not future.done()
+            time.sleep(0.01)
+        story = storylog.connect().story({STORY!r})
+        story.append(2)
+        os.unlink(control_path)
+        future.result()
+    """
+    with start_job(cluster.endpoint, tmp_path / "spool", body, **make_stall_environment(tmp_path)) as job:
+        assert job.wait() == 0
+    assert [event["payload"] for event in cluster.replay_events(STORY)] == ["0", "2", "1"]
 
 
 @pytest.mark.parametrize("refusal_interval", [100_000, 1000, 2], ids=["first", "some", "half"])

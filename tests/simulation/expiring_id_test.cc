@@ -156,6 +156,23 @@ TEST_F(ResentIdTest, DroppedGeneratedIdIsExpired) {
   EXPECT_EQ(result.error().code, ErrorCode::kExpired);
 }
 
+TEST_F(ResentIdTest, DroppedGeneratedIdFromAClockThatIsAheadIsExpiredAfterAHandoff) {
+  const std::string operation_id = format_generated_id({session.estimate_cluster_time() + 10min, WriterId{1}});
+  ASSERT_TRUE(call_append({.operation_id = operation_id}));
+  call_coordinator(ReshardStoryRequest{kStory, 3});
+  raise_id_floor();
+  const AppendResult result = call_append({.operation_id = operation_id});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+}
+
+TEST_F(ResentIdTest, NewGeneratedIdIsStoredAfterOneWithASmallLead) {
+  raise_id_floor();
+  const Timestamp now = session.estimate_cluster_time();
+  ASSERT_TRUE(call_append({.operation_id = format_generated_id({now + 200ms, WriterId{1}})}));
+  EXPECT_TRUE(call_append({.operation_id = format_generated_id({now, WriterId{1}})}));
+}
+
 TEST_F(ResentIdTest, OneRequestHasExpiredDuplicateAndNewEvents) {
   raise_id_floor();
   ASSERT_TRUE(call_append({.operation_id = "retained"}));

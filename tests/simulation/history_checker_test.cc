@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "core/operation_id.h"
+
 namespace storylog::simulation {
 namespace {
 
@@ -72,6 +74,32 @@ TEST_F(HistoryCheckerTest, AcceptsAnExpiredIdThatALaggingKeeperStoresAgain) {
 
   // A late reply alone excuses nothing.
   history.total_clock_lag = {};
+  expect_violation("exactly once");
+}
+
+TEST_F(HistoryCheckerTest, AcceptsExpiredOnlyForAPassedGeneratedIdThatMayHaveBeenDropped) {
+  history.retentions["c/s"] = 20s;
+  AppendCall& call = history.appends.emplace_back(AppendCall{.story = "c/s",
+                                                             .operation_id = format_generated_id({Timestamp(1s)}),
+                                                             .content = {.payload_hash = 3},
+                                                             .return_time = Timestamp(30s),
+                                                             .error = Error{ErrorCode::kExpired, ""}});
+  expect_violation("error");
+  call.has_passed_id = true;
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+  call.return_time = Timestamp(2s);
+  expect_violation("error");
+}
+
+TEST_F(HistoryCheckerTest, AcceptsAResentEventTwiceOnlyWithADeletionInBetween) {
+  history.deleted_stories["c/s"] = Timestamp(10s);
+  history.recreated_stories.insert("c/s");
+  AppendCall& call = history.appends[1];
+  call.is_resent = true;
+  call.timestamp = Timestamp(20s);
+  history.deletions = {{"c/s", Timestamp(10s), Timestamp(11s)}};
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+  history.deletions = {{"c/s", Timestamp(30s), Timestamp(31s)}};
   expect_violation("exactly once");
 }
 

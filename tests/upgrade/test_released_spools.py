@@ -1,9 +1,13 @@
 """The spools that releases have written are sent whole."""
 
+import json
 import tarfile
 
 import pytest
 
+import storylog
+from support.recovery import SETTINGS, wait_until_archived
+from support.waiting import wait_until
 from upgrade.write_spools import PAYLOADS, SPOOL_DIRECTORY, STORY
 
 
@@ -31,3 +35,36 @@ def test_a_released_spool_with_damaged_story_paths_is_sent_whole(cluster, spool)
     records = cluster.run_client_command("spool", "flush", "--directory", spool, expected_status=1).records
     assert [record["error"] for record in records[:-1]] == ["DATA_LOSS"] * 2
     assert read_payloads(cluster) == PAYLOADS
+
+
+def test_an_emptied_header_of_a_released_spool_is_reported(cluster, spool):
+    for header in spool.glob("*.spool"):
+        header.write_bytes(b"")
+    records = cluster.run_client_command("spool", "flush", "--directory", spool, expected_status=1).records
+    assert [record["error"] for record in records[:-1]] == ["DATA_LOSS"] * 2
+
+
+def test_a_released_spool_keeps_the_events_that_it_may_have_stored_before_their_expiry(start_cluster, spool):
+    cluster = start_cluster(settings=SETTINGS | {"tiers.archive_grace": "1s"})
+    files = {path: path.read_bytes() for path in spool.iterdir()}
+    cluster.run_client_command("spool", "flush", "--directory", spool)
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        story = client.story(STORY)
+        last_event = story.replay(wait=60).events[-1]
+        wait_until_archived(client, STORY, [(last_event.timestamp, last_event.operation_id)])
+        client.admin().set_retention(STORY, 1)
+
+        def is_id_dropped():
+            try:
+                story.append(last_event.payload, operation_id=last_event.operation_id, timeout=60)
+            except storylog.ExpiredError:
+                return True
+
+        wait_until(is_id_dropped)
+    # Those releases leave the same files if they are killed before the first reply.
+    for path, content in files.items():
+        path.write_bytes(content)
+    report = cluster.run_client_command("spool", "flush", "--directory", spool, expected_status=1).records[-1]
+    assert (report["stored_count"], report["refused_count"]) == (0, len(PAYLOADS))
+    (refusal_path,) = spool.glob("*.refused.jsonl")
+    assert [json.loads(line)["event"]["payload"].encode() for line in refusal_path.open()] == PAYLOADS

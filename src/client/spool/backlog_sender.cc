@@ -13,9 +13,11 @@ constexpr Duration kCachedResolutionTimeout = 1s;
 
 }  // namespace
 
-BacklogSender::BacklogSender(Session& session, const std::vector<std::shared_ptr<SpoolLog>>& logs, bool is_forced,
+BacklogSender::BacklogSender(Session& session, WorkerPool& sync_pool,
+                             const std::vector<std::shared_ptr<SpoolLog>>& logs, bool is_forced,
                              SpoolObserver& observer)
     : session_(session),
+      sync_pool_(sync_pool),
       logs_(logs.begin(), logs.end()),
       is_forced_(is_forced),
       observer_(observer),
@@ -111,7 +113,8 @@ void BacklogSender::send_log() {
   Task on_story_change;
   if (!is_forced_ && log.get_story_id())
     on_story_change = [this] { step_timer_->start(0ms, [this] { skip_log_of_other_story(); }); };
-  sender_ = std::make_unique<LogSender>(session_, log, static_cast<SpoolObserver&>(*this), std::move(on_story_change));
+  sender_ = std::make_unique<LogSender>(session_, sync_pool_, log, static_cast<SpoolObserver&>(*this),
+                                        std::move(on_story_change));
   sender_->send_events();
 }
 

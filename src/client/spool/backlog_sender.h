@@ -13,10 +13,11 @@ namespace storylog::client {
 class BacklogSender final : SpoolObserver {
  public:
   // Unless `is_forced`, it skips a log whose story was deleted or belongs to another cluster.
-  BacklogSender(Session& session, const std::vector<std::shared_ptr<SpoolLog>>& logs, bool is_forced,
-                SpoolObserver& observer);
+  BacklogSender(Session& session, WorkerPool& sync_pool, const std::vector<std::shared_ptr<SpoolLog>>& logs,
+                bool is_forced, SpoolObserver& observer);
 
   bool is_finished() const { return logs_.empty(); }
+  bool is_syncing() const { return sender_ && sender_->is_syncing(); }
   uint64_t get_unsent_bytes() const;
   const std::deque<std::shared_ptr<SpoolLog>>& get_logs() const { return logs_; }
 
@@ -36,6 +37,7 @@ class BacklogSender final : SpoolObserver {
   void handle_skipped_data(const Error& error) override { observer_.handle_skipped_data(error); }
 
   Session& session_;
+  WorkerPool& sync_pool_;
   std::deque<std::shared_ptr<SpoolLog>> logs_;
   const bool is_forced_;
   SpoolObserver& observer_;

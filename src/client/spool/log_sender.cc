@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kAttemptTimeout = 2min;
 constexpr Duration kRetryDelay = 250ms;
 constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
-// Until the cluster answers, more would only occupy memory.
+// Until the cluster answers, more would only occupy memory, and count as attempted.
 constexpr uint64_t kMaxProbeBytes = 64 * kKiB;
 
 // A user can replace credentials, raise a quota and upgrade, after which the same events are accepted in order.
@@ -15,10 +15,20 @@ bool needs_resend(ErrorCode code) {
          code == ErrorCode::kQuotaExceeded || code == ErrorCode::kIncompatibleVersion;
 }
 
+// Removes the events that start at or above `end_offset`, unless that would make a later read report damage again.
+void truncate_chunk(SpoolChunk& chunk, uint64_t end_offset) {
+  const auto first_removed = std::ranges::lower_bound(chunk.events, end_offset, {}, &SpooledEvent::start_offset);
+  if (chunk.damaged_bytes > 0 || first_removed == chunk.events.end()) return;
+  chunk.end_offset = first_removed->start_offset;
+  chunk.events.erase(first_removed, chunk.events.end());
+}
+
 }  // namespace
 
-LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, Task on_story_change)
+LogSender::LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer,
+                     Task on_story_change)
     : session_(session),
+      sync_pool_(sync_pool),
       log_(log),
       observer_(observer),
       on_story_change_(std::move(on_story_change)),
@@ -50,6 +60,7 @@ void LogSender::send_events() {
           ErrorCode::kDataLoss, "{} bytes after offset {} of {} are damaged or missing; see the *.damaged files",
           chunk->damaged_bytes, read_offset_, log_.get_header_path()));
     }
+    if (!has_result_) truncate_chunk(*chunk, end_offset);
     read_offset_ = chunk->end_offset;
     send_chunk(std::move(*chunk), *deadline);
   }
@@ -66,7 +77,7 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,
-                                     .on_attempt = [this](Timestamp stamp) { record_attempt(stamp); },
+                                     .accept_attempt = [this](Timestamp stamp) { return accept_attempt(stamp); },
                                      .claim = log_.get_claim()};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
@@ -95,10 +106,16 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
 }
 
 // The request may have events of any pending chunk.
-void LogSender::record_attempt(Timestamp lowest_stamp) {
+bool LogSender::accept_attempt(Timestamp lowest_stamp) {
   for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->id_horizon > lowest_stamp; ++chunk)
     chunk->id_horizon = lowest_stamp;
-  if (!chunks_.empty()) log_.record_attempt({read_offset_, chunks_.front().id_horizon});
+  if (chunks_.empty() || log_.record_attempt({read_offset_, chunks_.front().id_horizon})) return true;
+  if (std::exchange(is_syncing_, true)) return false;
+  sync_pool_.submit_job(log_.create_header_sync(), scope_.bind([this] {
+    is_syncing_ = false;
+    if (writer_) writer_->flush_events();
+  }));
+  return false;
 }
 
 // Returns the end of the last event that this or an earlier writer may have stored.

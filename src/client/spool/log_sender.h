@@ -34,12 +34,14 @@ class LogSender {
  public:
   // With `on_story_change`, it sends only to the story whose id the log has. If that story was deleted, or the path
   // resolves to another, it stops and calls that task, which must not destroy it.
-  LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, Task on_story_change = {});
+  LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer, Task on_story_change = {});
 
   // Starts to send the events that the log has gained.
   void send_events();
   // Also makes them stop waiting for a tick.
   void flush_events();
+  // Returns whether a request waits for the disk.
+  bool is_syncing() const { return is_syncing_; }
 
  private:
   struct PendingChunk {
@@ -51,7 +53,7 @@ class LogSender {
 
   uint64_t get_send_limit() const;
   void send_chunk(SpoolChunk chunk, MonotonicTime deadline);
-  void record_attempt(Timestamp lowest_stamp);
+  bool accept_attempt(Timestamp lowest_stamp);
   uint64_t find_attempted_offset() const;
   bool accept_story(StoryId story);
   void report_story_change();
@@ -61,6 +63,7 @@ class LogSender {
   void schedule_retry(const Error& error);
 
   Session& session_;
+  WorkerPool& sync_pool_;
   SpoolLog& log_;
   SpoolObserver& observer_;
   const Task on_story_change_;
@@ -74,6 +77,7 @@ class LogSender {
   bool has_result_ = false;  // `writer_` has obtained a final result.
   bool has_story_changed_ = false;
   bool is_report_scheduled_ = false;
+  bool is_syncing_ = false;
   CallbackScope scope_;
 };
 

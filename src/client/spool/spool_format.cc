@@ -27,6 +27,7 @@ constexpr size_t kClaimSizeOffset = 56;
 constexpr std::string_view kFrameMagic = "\xf5SEV";
 constexpr size_t kFrameHeaderBytes = 8;
 constexpr std::string_view kHorizonKind = "horizon";
+constexpr std::string_view kStoryFrameKind = "story";
 constexpr std::string_view kClaimFrameKind = "claim";
 
 // Of an encoded claim.
@@ -120,8 +121,8 @@ Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
                      StoryId{load_value<uint64_t>(&bytes[kStoryIdOffset])},
                      load_value<uint64_t>(&bytes[kSentOffsetOffset])};
   if (version > 1) header.synced_offset = load_value<uint64_t>(&bytes[kSyncedOffsetOffset]);
-  // Earlier versions recorded no attempts, so their events take a horizon when they are next sent.
-  header.attempt_limit = version > 2 ? load_value<uint64_t>(&bytes[kAttemptLimitOffset]) : 0;
+  // Earlier versions recorded no attempts, so any of their events may have been stored at any time.
+  if (version > 2) header.attempt_limit = load_value<uint64_t>(&bytes[kAttemptLimitOffset]);
   if (version > 2) header.id_horizon = load_value<Timestamp>(&bytes[kIdHorizonOffset]);
   if (const size_t claim_size_bytes = version > 2 ? load_value<uint16_t>(&bytes[kClaimSizeOffset]) : 0;
       claim_size_bytes > 0) {
@@ -168,7 +169,7 @@ void encode_spool_frame(const EventView& event, uint64_t offset, std::string& fr
 
 void encode_story_frame(const SpoolStory& story, uint64_t offset, std::string& frame) {
   const std::string payload = fmt::format("{}{}", view_bytes(story.id.value), story.path);
-  encode_spool_frame({.timestamp = kUnstamped, .payload = payload}, offset, frame);
+  encode_spool_frame({.timestamp = kUnstamped, .kind = kStoryFrameKind, .payload = payload}, offset, frame);
 }
 
 void encode_claim_frame(const ClaimHolder& claim, uint64_t offset, std::string& frame) {
@@ -196,6 +197,7 @@ SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset) {
       } else if (is_story_record(*event)) {
         chunk.story = {std::string(event->payload.substr(sizeof(uint64_t))),
                        StoryId{load_value<uint64_t>(event->payload.data())}};
+        chunk.has_version_3_story = event->kind == kStoryFrameKind;
       } else if (horizon_frame.end_offset == offset) {
         chunk.events.push_back({*event, horizon_frame.start_offset, end_offset, horizon_frame.retry_horizon});
       } else {

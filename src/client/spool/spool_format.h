@@ -65,6 +65,7 @@ struct SpoolChunk {
   size_t damaged_bytes = 0;          // They belong to no valid frame, and exclude `torn_bytes`.
   size_t torn_bytes = 0;             // Of a last frame that lacks its end.
   std::optional<SpoolStory> story;   // Of the story frame, with which a segment starts.
+  bool has_version_3_story = false;  // Releases before 0.5.0 wrote no story frame, or one without a kind.
   std::optional<ClaimHolder> claim;  // Of the claim frame, which follows it in a fenced log.
 };
 

@@ -114,8 +114,6 @@ class SpoolLister {
       if (auto usable = log.has_intact_header ? Result<void>() : reconstruct_header(log.files); !usable) {
         listing_.errors.push_back(usable.error());
       } else {
-        Timestamp& id_horizon = log.files.header.id_horizon;
-        if (id_horizon == Timestamp()) id_horizon = estimate_id_horizon(parse_sequence(name));
         listing_.ended_logs.push_back(std::make_shared<SpoolLog>(directory_, log.files));
       }
     }
@@ -144,7 +142,8 @@ class SpoolLister {
         continue;
       }
       if (suffix == kSpoolSegmentSuffix || suffix == kSpoolRetainedSuffix) last_orphans[log_name] = name;
-      if (suffix == kSpoolMarkerSuffix) ::unlink(fmt::format("{}/{}", directory_, name).c_str());
+      if (suffix == kSpoolMarkerSuffix || is_log_file_name(name, kSpoolSyncedSuffix))
+        ::unlink(fmt::format("{}/{}", directory_, name).c_str());
     }
     for (const auto& [log_name, segment_name] : last_orphans) {
       if (!check_ended(open_ended_file(fmt::format("{}/{}", directory_, segment_name)))) continue;
@@ -177,6 +176,7 @@ class SpoolLister {
 
   Result<void> add_file(EndedLogFiles& files, const std::string& name) {
     const std::string_view suffix = get_suffix_after_offset(name);
+    files.may_have_synced_events |= is_log_file_name(name, kSpoolSyncedSuffix);
     if (suffix != kSpoolSegmentSuffix && suffix != kSpoolRetainedSuffix && suffix != kSpoolMarkerSuffix) return {};
     const std::string path = fmt::format("{}/{}", directory_, name);
     struct stat status {};
@@ -216,6 +216,9 @@ class SpoolLister {
       const SpoolChunk chunk = decode_spool_frames(SharedBytes(std::move(*bytes)), offset);
       if (chunk.story) stories.push_back(*chunk.story);
       if (chunk.claim) files.header.claim = chunk.claim;
+      // Releases before 0.5.0 created no file with kSpoolSyncedSuffix.
+      const bool starts_with_frame = chunk.story || !chunk.events.empty() || chunk.torn_bytes == kMaxStoryRecordBytes;
+      files.may_have_synced_events |= starts_with_frame && !chunk.has_version_3_story;
     }
     for (const SpoolStory& story : stories) {
       if (!files.name.starts_with(get_spool_name_prefix(story.path))) continue;

@@ -27,6 +27,10 @@ bool is_missing(const std::string& path, int directory = AT_FDCWD) {
   return ::faccessat(directory, path.c_str(), F_OK, 0) != 0 && errno == ENOENT;
 }
 
+bool create_empty_file(const std::string& path) {
+  return static_cast<bool>(FileDescriptor(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)));
+}
+
 Error make_sync_error(const std::string& path) {
   const bool lacks_descriptor = errno == EMFILE || errno == ENFILE;
   return {lacks_descriptor ? ErrorCode::kUnavailable : ErrorCode::kDataLoss, make_errno_error("sync", path).message};
@@ -63,11 +67,6 @@ std::string get_spool_name_prefix(std::string_view story_path) {
   return fmt::format("{:016x}", compute_hash64(story_path));
 }
 
-// The lookback allows for a wall clock that is ahead of the cluster time.
-Timestamp estimate_id_horizon(uint64_t sequence) {
-  return Timestamp(Duration(std::min<uint64_t>(sequence, INT64_MAX))) - kDefaultIdLookback;
-}
-
 SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previous_sequence,
                    std::optional<ClaimHolder> claim)
     : directory_(std::move(directory)),
@@ -79,6 +78,7 @@ SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previ
 SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
     : directory_(std::move(directory)),
       listed_directory_(files.directory),
+      may_have_synced_events_(files.may_have_synced_events),
       has_ended_(true),
       header_(files.header),
       refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
@@ -182,7 +182,7 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   if (header) {
     header_.story = header->story;
     header_.synced_offset = header->synced_offset;
-    if (header->id_horizon != Timestamp()) header_.id_horizon = header->id_horizon;
+    header_.id_horizon = header->id_horizon;
     header_.attempt_limit = header->attempt_limit;
     end_offset_ = std::max({end_offset_.load(), header->sent_offset, header->synced_offset});
     if (has_advanced) sent_offset_ = header->sent_offset;
@@ -192,7 +192,7 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   if (!header) {
     // The kernel writes files back in any order, so a power loss can keep the segments and not their header.
     std::string bytes(kKiB, '\0');
-    if (!read_bytes(header_file_->get_descriptor(), bytes, 0) || !is_unwritten_header(bytes))
+    if (may_have_synced_events_ || !read_bytes(header_file_->get_descriptor(), bytes, 0) || !is_unwritten_header(bytes))
       header_result_ = header.error();
     header_.attempt_limit = kNoAttemptLimit;  // No sender can record its attempts in a damaged header.
   }
@@ -248,8 +248,8 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
     sequence_ = std::max<uint64_t>(sequence_ + 1, get_nanoseconds(std::chrono::system_clock::now()));
     base_path_ = fmt::format("{}/{}-{:016x}-{:08x}", directory_, get_spool_name_prefix(get_story_path()), sequence_,
                              std::random_device()());
-    header_.id_horizon = estimate_id_horizon(sequence_);
-    header_.attempt_limit = kNoAttemptLimit;
+    header_.id_horizon = Timestamp();
+    header_.attempt_limit = end_offset_;
   }
   const std::string temporary_path = base_path_ + std::string(kSpoolNewHeaderSuffix);
   const std::string path = base_path_ + std::string(kSpoolHeaderSuffix);
@@ -506,24 +506,30 @@ uint64_t SpoolLog::get_attempt_limit() const {
   return header_.attempt_limit;
 }
 
-// An outdated header only has a lower horizon and no limit, unless it lacks the removal of a limit. So only that
-// removal needs a sync. A disk that fails does not stop the sender, since the cluster is then the only safe place.
-void SpoolLog::record_attempt(const AttemptedRange& range) {
-  std::unique_lock lock(mutex_);
+// An outdated header is safe unless it has a lower limit or a higher horizon, so only those changes need a sync.
+bool SpoolLog::record_attempt(const AttemptedRange& range) {
+  const std::lock_guard lock(mutex_);
   attempted_offset_ = std::max(attempted_offset_, range.end_offset);
   const bool exceeds_limit = attempted_offset_ > header_.attempt_limit;
+  const bool lowers_horizon = range.id_horizon < header_.id_horizon;
   // The header's sent offset stays below an unsaved refusal, whose event keeps its horizon.
-  const bool can_raise = !has_unsaved_refusal() && range.id_horizon - kIdHorizonResolution >= header_.id_horizon;
-  if (range.id_horizon < header_.id_horizon || can_raise) {
-    header_.id_horizon = range.id_horizon;
-  } else if (!exceeds_limit) {
-    return;
-  }
-  if (exceeds_limit) header_.attempt_limit = kNoAttemptLimit;
-  const std::shared_ptr<LockFile> file = header_file_;
-  if (!file || !write_header() || !exceeds_limit) return;
-  lock.unlock();
-  std::ignore = ::fdatasync(file->get_descriptor());
+  const bool raises_horizon = !has_unsaved_refusal() && range.id_horizon - kIdHorizonResolution >= header_.id_horizon;
+  if (lowers_horizon || raises_horizon) header_.id_horizon = range.id_horizon;
+  // A running writer would sync for each request, so it removes the limit.
+  if (exceeds_limit) header_.attempt_limit = has_ended_ ? attempted_offset_ : kNoAttemptLimit;
+  if (exceeds_limit || lowers_horizon) ++header_change_count_;
+  if (header_file_ && (exceeds_limit || lowers_horizon || raises_horizon)) std::ignore = write_header();
+  return *synced_change_count_ == header_change_count_;
+}
+
+Task SpoolLog::create_header_sync() const {
+  const std::lock_guard lock(mutex_);
+  return [file = header_file_, change_count = header_change_count_, synced_count = synced_change_count_] {
+    // A disk that fails does not stop the sender, since the cluster is then the only safe storage.
+    if (file) std::ignore = ::fdatasync(file->get_descriptor());
+    for (uint64_t count = *synced_count; count < change_count;)
+      synced_count->compare_exchange_weak(count, change_count);
+  };
 }
 
 void SpoolLog::forget_attempts(uint64_t offset) {
@@ -601,8 +607,7 @@ Result<void> SpoolLog::remove_first_segment() {
 void SpoolLog::move_marker(uint64_t offset) {
   if (offset <= marker_offset_.value_or(0)) return;
   const std::string path = get_file_path(offset, kSpoolMarkerSuffix);
-  const FileDescriptor marker(::open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600));
-  if (!marker) return;
+  if (!create_empty_file(path)) return;
   if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
   marker_offset_ = offset;
 }
@@ -659,6 +664,7 @@ Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
   lock.unlock();
   if (auto synced = sync_open_file(*header_file, header_path); !synced) return synced;
   lock.lock();
+  if (header_file == header_file_) create_empty_file(base_path_ + std::string(kSpoolSyncedSuffix));
   if (restored_file_count == restored_file_count_) synced_offset_ = std::max(synced_offset_, target_offset);
   return {};
 }
@@ -675,6 +681,7 @@ bool SpoolLog::try_remove_files() {
   refusal_file_.release_retained_segments();
   if (refusal_result_) {
     remove_header();
+    ::unlink((base_path_ + std::string(kSpoolSyncedSuffix)).c_str());
     if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
   }
   marker_offset_.reset();

@@ -16,16 +16,13 @@ namespace storylog::client {
 constexpr std::string_view kSpoolHeaderSuffix = ".spool";
 constexpr std::string_view kSpoolNewHeaderSuffix = ".new";
 constexpr std::string_view kSpoolDoneSuffix = ".done";
+constexpr std::string_view kSpoolSyncedSuffix = ".synced";
 constexpr std::string_view kSpoolSegmentSuffix = ".events";
 constexpr std::string_view kSpoolMarkerSuffix = ".sent";
 constexpr std::string_view kSpoolRetainedSuffix = ".events.refused";
 
 // Returns the text with which the names of a story's spool files start.
 std::string get_spool_name_prefix(std::string_view story_path);
-
-// Returns the id horizon of a log whose header records no attempt, although one may have been made. `sequence` is the
-// log's creation time on its writer's wall clock.
-Timestamp estimate_id_horizon(uint64_t sequence);
 
 // The unsent events that a sender may have stored.
 struct AttemptedRange {
@@ -39,6 +36,7 @@ struct EndedLogFiles {
   SpoolHeader header;  // Reconstructed if the header file is damaged. Its sent offset accounts for the other files.
   std::map<uint64_t, uint64_t> segment_sizes;  // By start offset.
   std::optional<uint64_t> marker_offset;
+  bool may_have_synced_events = false;  // An empty header file is then damage, and no result of a power loss.
   std::shared_ptr<const LockFile> directory;
 };
 
@@ -97,8 +95,11 @@ class SpoolLog {
 
   AttemptedRange get_attempted_range() const;
   uint64_t get_attempt_limit() const;
-  // Must precede each request. It syncs the header if `range` exceeds the attempt limit, which it removes.
-  void record_attempt(const AttemptedRange& range);
+  // Must precede each request, and returns whether that may be sent. Otherwise a power loss could leave a header that
+  // denies the attempt, and the caller must first run a job from create_header_sync.
+  bool record_attempt(const AttemptedRange& range);
+  // Returns a job for any thread that syncs the recorded attempts. It may outlive the log.
+  Task create_header_sync() const;
   // Records that no attempt has stored an event above `offset`, or will do so.
   void forget_attempts(uint64_t offset);
   // Sets the attempt limit to the end of the attempted range, so that a later sender takes the other events for new.
@@ -156,7 +157,8 @@ class SpoolLog {
 
   const std::string directory_;
   const std::shared_ptr<const LockFile> listed_directory_;  // Null unless `has_ended_`.
-  const bool has_ended_;                                    // The writer had ended before this object was created.
+  const bool may_have_synced_events_ = false;
+  const bool has_ended_;  // The writer had ended before this object was created.
   mutable std::mutex mutex_;
   SpoolHeader header_;
   RefusalFile refusal_file_;
@@ -179,6 +181,9 @@ class SpoolLog {
   uint64_t synced_offset_ = 0;
   uint64_t attempted_offset_ = 0;  // See AttemptedRange. At most the attempt limit.
   uint64_t restored_file_count_ = 0;
+  // These count the header's changes that a request must not precede. An earlier sender may have left one unsynced.
+  uint64_t header_change_count_ = has_ended_ ? 1 : 0;
+  const std::shared_ptr<std::atomic<uint64_t>> synced_change_count_ = std::make_shared<std::atomic<uint64_t>>(0);
 };
 
 }  // namespace storylog::client

@@ -79,7 +79,7 @@ bool reports_loss(const Error& error) {
 // The threads on which a client syncs its spools in the background, so that a slow disk does not block its loop.
 struct SyncPool {
   static constexpr uint64_t kObjectId = 0;  // allocate_object_id never returns it.
-  static constexpr size_t kThreadCount = 2;
+  static constexpr size_t kThreadCount = 4;
 
   explicit SyncPool(Session& session) : pool(session.get_runtime().create_worker_pool("spool-sync", kThreadCount)) {}
 
@@ -304,7 +304,9 @@ void SpoolBuffer::activate_buffer() {
 void SpoolBuffer::send_events() {
   Session& session = loop_->get_session();
   if (is_sending_backlog()) return;
-  if (!sender_) sender_ = std::make_unique<client::LogSender>(session, *log_, static_cast<SpoolObserver&>(*this));
+  if (!sender_)
+    sender_ =
+        std::make_unique<client::LogSender>(session, get_sync_pool(*loop_), *log_, static_cast<SpoolObserver&>(*this));
   sender_->send_events();
 }
 
@@ -319,8 +321,9 @@ void SpoolBuffer::start_next_log() {
   STORYLOG_CHECK(is_closed);
   propagate_story_id();
   log_ = queued_logs_.front().log;
-  backlog_sender_ = std::make_unique<client::BacklogSender>(loop_->get_session(), queued_logs_.front().backlog,
-                                                            /*is_forced=*/false, static_cast<SpoolObserver&>(*this));
+  backlog_sender_ =
+      std::make_unique<client::BacklogSender>(loop_->get_session(), get_sync_pool(*loop_), queued_logs_.front().backlog,
+                                              /*is_forced=*/false, static_cast<SpoolObserver&>(*this));
   queued_logs_.pop_front();
   --queued_log_count;
 }
@@ -405,7 +408,9 @@ Duration SpoolBuffer::get_running_time() const {
 }
 
 void SpoolBuffer::check_progress() {
-  const Duration interval = get_running_time() - running_time_;
+  // A slow sync before a request is no outage of the cluster.
+  const bool waits_for_disk = (sender_ && sender_->is_syncing()) || (backlog_sender_ && backlog_sender_->is_syncing());
+  const Duration interval = waits_for_disk ? 0s : get_running_time() - running_time_;
   running_time_ += interval;
   check_time_ = loop_->get_session().get_runtime().get_monotonic_time();
   check_timer_->start(kCheckInterval, [this] { check_progress(); });

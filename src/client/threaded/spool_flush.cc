@@ -11,18 +11,19 @@ namespace {
 using SpoolLogs = std::vector<std::shared_ptr<client::SpoolLog>>;
 
 constexpr size_t kMaxConcurrentStoryCount = 16;
+constexpr size_t kSyncThreadCount = 4;
 
 // Sends the backlog of one story, and adds the outcome to a report.
 class StoryFlush final : client::SpoolObserver {
  public:
   // `on_done` learns whether the flush has timed out, and may destroy this object.
-  StoryFlush(Session& session, const SpoolLogs& logs, const SpoolFlushOptions& options, SpoolFlushReport& report,
-             std::function<void(bool)> on_done)
+  StoryFlush(Session& session, WorkerPool& sync_pool, const SpoolLogs& logs, const SpoolFlushOptions& options,
+             SpoolFlushReport& report, std::function<void(bool)> on_done)
       : story_path_(logs.front()->get_story_path()),
         timeout_(options.timeout),
         report_(report),
         on_done_(std::move(on_done)),
-        sender_(session, logs, options.force, *this),
+        sender_(session, sync_pool, logs, options.force, *this),
         end_timer_(session.get_runtime().create_timer()) {
     handle_progress();
   }
@@ -75,6 +76,7 @@ class DirectoryFlush {
                  const SpoolFlushOptions& options, Callback<SpoolFlushReport> callback)
       : id_(id),
         session_(session),
+        sync_pool_(session.get_runtime().create_worker_pool("spool-sync", kSyncThreadCount)),
         options_(options),
         callback_(std::move(callback)),
         report_{.running_writer_count = listing.running_writer_count, .errors = listing.errors} {
@@ -89,7 +91,7 @@ class DirectoryFlush {
     }
     while (!waiting_stories_.empty() && flushes_.size() + timeout_count_ < kMaxConcurrentStoryCount) {
       const auto story = waiting_stories_.extract(waiting_stories_.begin());
-      flushes_.try_emplace(story.key(), session_, story.mapped(), options_, report_,
+      flushes_.try_emplace(story.key(), session_, *sync_pool_, story.mapped(), options_, report_,
                            [this, path = story.key()](bool has_timed_out) {
                              if (has_timed_out) ++timeout_count_;
                              flushes_.erase(path);
@@ -104,6 +106,7 @@ class DirectoryFlush {
  private:
   const client::TaskId id_;
   Session& session_;
+  const std::unique_ptr<WorkerPool> sync_pool_;
   const SpoolFlushOptions options_;
   const Callback<SpoolFlushReport> callback_;
   SpoolFlushReport report_;

@@ -61,11 +61,7 @@ Error make_lost_original_error(Timestamp timestamp, const std::string& operation
 
 Timestamp get_retry_horizon(const NewEvent& event) {
   if (event.id_horizon || !event.operation_id) return event.id_horizon.value_or(kNoIdHorizon);
-  const std::optional<GeneratedId> id = parse_generated_id(*event.operation_id);
-  if (!id) return kNoIdHorizon;
-  // The caller may have made the id up, so its time can have any value.
-  const Timestamp horizon = std::max(id->time, Timestamp() + kMaxIdLead) - kMaxIdLead;
-  return std::min(horizon, event.timestamp.value_or(kNoIdHorizon));
+  return is_generated_id(*event.operation_id) ? kUnknownRetryHorizon : kNoIdHorizon;
 }
 
 Result<void> validate_append(const NewEvent& event, Duration timeout) {

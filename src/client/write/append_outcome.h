@@ -27,7 +27,7 @@ Error make_lost_original_error(Timestamp timestamp, const std::string& operation
 // Checks `event` and `timeout` against the limits of an append.
 Result<void> validate_append(const NewEvent& event, Duration timeout);
 
-// Returns the lowest time at which an earlier call may have stored `event`, or kNoIdHorizon if that is unknown.
+// Returns the lowest time at which an earlier call may have stored `event`, or kNoIdHorizon if it counts as new.
 Timestamp get_retry_horizon(const NewEvent& event);
 
 // The operation id is empty if it is to be generated.

@@ -135,7 +135,11 @@ void ShardSender::send_batches() {
       batches_.insert(std::next(batch), batch->take_tail(max_bytes, max_event_count_, ++batch_count_));
     compress_in_background(*batch);
     if (batch->is_compressing) return;
-    send_batch(*batch, now);
+    DeliveryState delivery = batch->delivery;
+    const Timestamp min_timestamp = prepare_delivery(delivery, now);
+    if (!owner_.accept_attempt(delivery)) return;
+    batch->delivery = delivery;
+    send_batch(*batch, min_timestamp, now);
   }
 }
 
@@ -172,14 +176,25 @@ bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
   return in_flight_count_ < (can_grow ? kMaxSmallInFlightCount : kMaxInFlightCount);
 }
 
-void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
+// Extends the bounds of `delivery` to an attempt at `now`, and returns that attempt's `min_timestamp`.
+Timestamp ShardSender::prepare_delivery(DeliveryState& delivery, MonotonicTime now) const {
+  Timestamp min_timestamp = session_.get_min_timestamp();
+  // A recent bound lets try_raise_id_horizon succeed if this attempt is unanswered.
+  if (!is_clock_suspect_)
+    min_timestamp = std::max(min_timestamp, session_.convert_to_cluster_time(now - kMaxStampLead));
+  if (delivery.unanswered_attempt_count == 0) {
+    delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
+    delivery.min_timestamp = min_timestamp;
+  }
+  delivery.min_timestamp = std::min(delivery.min_timestamp, min_timestamp);
+  return min_timestamp;
+}
+
+void ShardSender::send_batch(AppendBatch& batch, Timestamp min_timestamp, MonotonicTime now) {
   STORYLOG_CHECK(batch.sequence == 0 && !is_recovering_ && !shard_end_, "batch={} cannot be sent in order", batch.id);
   AppendRequest request = owner_.create_request(shard_, batch.delivery.deadline.cluster_time);
   request.previous_sequence = in_flight_count_ > 0 ? last_sequence_ : 0;
-  request.min_timestamp = session_.get_min_timestamp();
-  // A recent bound lets try_raise_id_horizon succeed if this attempt is unanswered.
-  if (!is_clock_suspect_)
-    request.min_timestamp = std::max(request.min_timestamp, session_.convert_to_cluster_time(now - kMaxStampLead));
+  request.min_timestamp = min_timestamp;
   request.allows_forwarding = target_.is_forwarding();
   request.waits_for_tick = waits_for_tick(batch);
   if (request.waits_for_tick) batch.tick_time = last_tick_time_ = get_tick_time(batch);
@@ -192,14 +207,8 @@ void ShardSender::send_batch(AppendBatch& batch, MonotonicTime now) {
     batch.ids_absent_through = closed_through_;
   }
   request.ids_absent_through = batch.ids_absent_through;
-  if (batch.delivery.unanswered_attempt_count == 0) {
-    batch.delivery.id_horizon = session_.convert_to_cluster_time(now - id_lookback_);
-    batch.delivery.min_timestamp = request.min_timestamp;
-  }
-  batch.delivery.min_timestamp = std::min(batch.delivery.min_timestamp, request.min_timestamp);
   request.id_horizon = batch.delivery.id_horizon;
   request.retry_horizons = batch.list_retry_horizons();
-  owner_.handle_attempt(batch.delivery);
 
   const SharedBytes attachment = compressor_.encode_batch(batch, request, now);
   batch.sequence = last_sequence_ = request.sequence;

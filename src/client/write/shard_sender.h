@@ -30,8 +30,8 @@ class ShardSender {
     virtual bool prepare_requests() = 0;
     // Returns why prepare_requests fails, if that can make events time out.
     virtual std::optional<Error> get_wait_cause() const = 0;
-    // Precedes each request. It must not use a sender.
-    virtual void handle_attempt(const DeliveryState& delivery) = 0;
+    // Precedes each request, and is otherwise like prepare_requests. It must not use a sender.
+    virtual bool accept_attempt(const DeliveryState& delivery) = 0;
     // The outcomes of `reply` cover exactly the events of `batch`, and none is a refusal or a deferral. `timeout_error`
     // is set if any is kDeadlinePassed.
     virtual void handle_outcomes(AppendBatch batch, const AppendReply& reply,
@@ -83,7 +83,8 @@ class ShardSender {
   void start_tick_timer(MonotonicTime expiry);
   bool can_pipeline_batch(const AppendBatch& batch) const;
   void compress_in_background(AppendBatch& batch);
-  void send_batch(AppendBatch& batch, MonotonicTime now);
+  Timestamp prepare_delivery(DeliveryState& delivery, MonotonicTime now) const;
+  void send_batch(AppendBatch& batch, Timestamp min_timestamp, MonotonicTime now);
   void observe_reply(const Attempt& attempt, const AppendReply& reply);
   void handle_reply(const Attempt& attempt, const Result<AppendReply>& reply);
   void handle_refusals(BatchIterator batch, const Attempt& attempt, AppendReply reply,

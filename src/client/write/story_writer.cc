@@ -393,8 +393,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                       error ? error->message : "its leader has not answered");
   }
 
-  void handle_attempt(const DeliveryState& delivery) override {
-    if (options_.on_attempt) options_.on_attempt(delivery.get_lowest_stamp());
+  bool accept_attempt(const DeliveryState& delivery) override {
+    return !options_.accept_attempt || options_.accept_attempt(delivery.get_lowest_stamp());
   }
 
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {

@@ -27,8 +27,9 @@ struct StoryWriterOptions {
   // as for `should_stop`. It must not use the writer.
   std::function<bool(StoryId)> accept_story;
   bool waits_for_reopening = false;  // See AppendRequest.
-  // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`. It must not use the writer.
-  std::function<void(Timestamp lowest_stamp)> on_attempt;
+  // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`. If it returns false, the
+  // request waits for a later call of flush_events. It must not use the writer.
+  std::function<bool(Timestamp lowest_stamp)> accept_attempt;
   std::optional<ClaimHolder> claim{};  // See WriterOptions.
 };
 

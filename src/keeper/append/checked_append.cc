@@ -28,6 +28,13 @@ bool has_matching_index(size_t count, const auto& predicate) {
   return false;
 }
 
+Timestamp resolve_retry_horizon(Timestamp horizon, const ShardRecord& record, const CheckedId& id,
+                                const EventView& event) {
+  if (horizon != kUnknownRetryHorizon || !id.is_generated) return horizon;
+  const Timestamp id_horizon = std::max(Timestamp(), record.get_lowest_event_time(id.id_time));
+  return event.timestamp == kUnstamped ? id_horizon : std::min(id_horizon, event.timestamp);
+}
+
 }  // namespace
 
 Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
@@ -181,8 +188,9 @@ bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition
 AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                             Proposer& proposer) const {
   const auto horizon = call_.request.retry_horizons.find(static_cast<uint32_t>(index));
-  const bool may_be_dropped =
-      horizon != call_.request.retry_horizons.end() && horizon->second < id_check_.get_min_id_horizon(shard);
+  const bool may_be_dropped = horizon != call_.request.retry_horizons.end() &&
+                              resolve_retry_horizon(horizon->second, shard.record, id_check_.get_ids()[index],
+                                                    events_[index]) < id_check_.get_min_id_horizon(shard);
   if (const IdRecord* original = find_original(shard, index)) {
     if (original->content_checksum == kLostContentChecksum)
       return {AppendStatus::kOriginalLost, 1, original->timestamp};
@@ -218,6 +226,7 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
   EventSectionBuilder sections(call_, has_supplied_timestamp(), proposer);
   const IdTable& ids = shard.ids->get_table();
   Timestamp future_id_time;
+  Duration id_lead{};
   for (size_t index = 0; index < events_.size(); ++index) {
     const Timestamp id_time = id_check_.get_ids()[index].id_time;
     const std::optional<AppendStatus> refusal = refusals.find_status(index);
@@ -228,13 +237,17 @@ CheckedAppend::Decision CheckedAppend::store_events(const StoredShard& shard, Ti
       ++decision.stored_count;
       decision.stored_bytes += events_[index].get_record_size();
       sections.add_event(events_[index], ids.get_entry(ids.get_end_sequence() - 1));
-      if (id_time > outcome.timestamp + kMaxIdLead) future_id_time = std::max(future_id_time, id_time);
+      if (id_time > outcome.timestamp + kMaxIdLead) {
+        future_id_time = std::max(future_id_time, id_time);
+        id_lead = std::max(id_lead, id_time - outcome.timestamp);
+      }
     } else {
       sections.skip_event(events_[index]);
     }
   }
   sections.propose_section();
-  if (decision.stored_count > 0) proposer.raise_id_times(shard, future_id_time, id_check_.get_min_id_horizon(shard));
+  if (decision.stored_count > 0)
+    proposer.raise_id_times(shard, future_id_time, id_check_.get_min_id_horizon(shard), id_lead);
   return decision;
 }
 

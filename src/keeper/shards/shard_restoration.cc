@@ -56,7 +56,7 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   }
   // The shard counts as unpublished through the lost range, which makes the mergers record it.
   record.highest_timestamp = std::max({Timestamp(), end - 1ns, published_through - 1ns});
-  record.highest_future_id_time = std::max(record.highest_future_id_time, closed_end);
+  record.add_future_ids(closed_end, kMaxIdLead);
   record.trim_through(published_through);
   record.skipped_ids_through = std::max(record.skipped_ids_through, published_through);
   // The floor of an ended shard bounds the events of its successors, which may have opened in the lost range.

@@ -105,11 +105,14 @@ void Proposer::add_registration(const StoredShard& owner, const RegisteredIds& i
                         SharedBytes(encode_registration(ids.registration, ids.fingerprints))});
 }
 
-void Proposer::raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through) {
+void Proposer::raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through,
+                              Duration id_lead) {
   const ShardRecord& proposed = shards_.at(shard.record.shard.id);
-  if (future_id_time <= proposed.highest_future_id_time && expired_through <= proposed.ids_expired_through) return;
+  if (future_id_time <= proposed.highest_future_id_time && id_lead <= proposed.max_id_lead &&
+      expired_through <= proposed.ids_expired_through)
+    return;
   ShardRecord record = proposed;
-  record.highest_future_id_time = std::max(record.highest_future_id_time, future_id_time);
+  record.add_future_ids(future_id_time, id_lead);
   record.ids_expired_through = std::max(record.ids_expired_through, expired_through);
   shard.ids->raise_expired_through(expired_through);
   update_shard(std::move(record));

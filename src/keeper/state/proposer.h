@@ -54,7 +54,8 @@ class Proposer {
   // Also reserves the ids in the table of `owner`.
   void add_registration(const StoredShard& owner, const RegisteredIds& ids);
   // Logs what later duplicate checks must know about the ids in the same entry, unless the shard has it already.
-  void raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through);
+  void raise_id_times(const StoredShard& shard, Timestamp future_id_time, Timestamp expired_through,
+                      Duration id_lead = {});
 
   Duration get_lease_clock() const { return lease_clock_; }
   // Adds the new value to the next entry, unless it is close to the last logged one.

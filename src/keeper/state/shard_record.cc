@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include "core/logging.h"
+#include "schema/id_record.h"
 
 namespace storylog::keeper {
 namespace {
@@ -64,7 +65,20 @@ ShardInheritance ShardRecord::get_inheritance() const {
           lost_events_pending_at,
           last_loss_at,
           loss_accepted_at,
-          claims};
+          claims,
+          max_id_lead,
+          get_unknown_id_lead_through()};
+}
+
+Timestamp ShardRecord::get_lowest_event_time(Timestamp id_time) const {
+  if (id_time <= get_unknown_id_lead_through()) return {};
+  return id_time - (id_time <= highest_future_id_time ? max_id_lead : kMaxIdLead);
+}
+
+void ShardRecord::add_future_ids(Timestamp id_time, Duration id_lead) {
+  unknown_id_lead_through = get_unknown_id_lead_through();
+  highest_future_id_time = std::max(highest_future_id_time, id_time);
+  max_id_lead = std::max(max_id_lead, id_lead);
 }
 
 void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
@@ -75,7 +89,8 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   min_stamp = std::max(min_stamp, inheritance.min_stamp);
   highest_timestamp = std::max(highest_timestamp, inheritance.predecessor.highest_timestamp);
   trimmed_through = std::max(trimmed_through, inheritance.trimmed_through);
-  highest_future_id_time = std::max(highest_future_id_time, inheritance.highest_future_id_time);
+  add_future_ids(inheritance.highest_future_id_time, inheritance.max_id_lead);
+  unknown_id_lead_through = std::max(unknown_id_lead_through, inheritance.unknown_id_lead_through);
   lost_through = std::max(lost_through, inheritance.lost_through);
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
   last_loss_at = std::max(last_loss_at, inheritance.last_loss_at);

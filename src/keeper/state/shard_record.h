@@ -61,6 +61,10 @@ struct ShardRecord {
   // Only in the id owner. Absent if the claims need a full load: in a record of a release before 0.5.0, and after a
   // loss.
   std::optional<ClaimSummary> claims;
+  // The most by which the time of an id of `highest_future_id_time` is after its event's. Releases before 0.5.0 did not
+  // log it, so it does not cover the ids up to get_unknown_id_lead_through().
+  Duration max_id_lead{};
+  Timestamp unknown_id_lead_through;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -83,11 +87,18 @@ struct ShardRecord {
   // Returns a time through which an entry with `partition_clock` closes the shard, even if the window is widened first.
   Timestamp get_window_start(Timestamp partition_clock) const;
   std::optional<ShardEnd> get_end() const;
+  Timestamp get_unknown_id_lead_through() const {
+    return max_id_lead == Duration() ? highest_future_id_time : unknown_id_lead_through;
+  }
+  // Returns a time below which neither the shard nor an ancestor has stored a generated id with `id_time`.
+  Timestamp get_lowest_event_time(Timestamp id_time) const;
   // Aborts if replacing this record by `next` would reopen the shard or a closed range.
   void check_transition(const ShardRecord& next) const;
   // Returns what a successor inherits. Requires has_ended().
   ShardInheritance get_inheritance() const;
 
+  // Records generated ids with times up to `id_time` that are at most `id_lead` after their events'.
+  void add_future_ids(Timestamp id_time, Duration id_lead);
   // Opens the shard as a successor. A join calls it once for each source.
   void inherit_from(const ShardInheritance& inheritance);
   // Requires a narrow window. `partition_clock` is at least that of every entry before the one that logs the change.
@@ -103,7 +114,7 @@ struct ShardRecord {
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
-                  (27, loss_accepted_at), (100, claims))
+                  (27, loss_accepted_at), (100, claims), (110, max_id_lead), (111, unknown_id_lead_through))
 };
 
 }  // namespace storylog::keeper

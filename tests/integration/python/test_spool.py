@@ -194,7 +194,7 @@ def test_a_writer_outlasts_its_timeout_and_its_buffer(cluster, spool):
         cluster.run_local_command("start")
         assert future.result().timestamp < writer.append(5000).result().timestamp
         assert read_values(story) == list(range(5001))
-    assert not list_remaining_files(spool)
+    assert not list(spool.iterdir())
 
 
 def test_a_torn_last_record_is_ignored(leave_events, story, spool, flush_spool):
@@ -250,9 +250,24 @@ def test_damage_to_the_synced_end_is_reported(leave_events, story, spool, flush_
         *(functools.partial(flip_bit, index=index) for index in (0, 7, 8, 16, 24, 32, -1)),
         lambda header: header.write_bytes(b"x" * header.stat().st_size),
         lambda header: os.truncate(header, 20),
+        lambda header: os.truncate(header, 0),
+        lambda header: header.write_bytes(bytes(header.stat().st_size)),
         os.unlink,
     ],
-    ids=["magic", "version", "checksum", "id", "sent", "synced", "path", "overwritten", "truncated", "removed"],
+    ids=[
+        "magic",
+        "version",
+        "checksum",
+        "id",
+        "sent",
+        "synced",
+        "path",
+        "overwritten",
+        "truncated",
+        "emptied",
+        "zeroed",
+        "removed",
+    ],
 )
 def test_a_damaged_header_is_reported_and_blocks_no_event(leave_events, story, spool, flush_spool, damage_header):
     leave_events({story.path: make_events(100)})
@@ -261,6 +276,16 @@ def test_a_damaged_header_is_reported_and_blocks_no_event(leave_events, story, s
     assert read_values(story) == list(range(100))
     assert [path.suffixes for path in spool.iterdir()] == [[".spool", ".damaged"]]
     flush_spool()
+
+
+@pytest.mark.parametrize("intact_count", [0, 9])
+def test_an_emptied_header_does_not_hide_a_truncated_segment(leave_events, story, spool, flush_spool, intact_count):
+    leave_events({story.path: make_events(10)})
+    os.truncate(*spool.glob("*.spool"), 0)
+    (segment,) = spool.glob("*.events")
+    os.truncate(segment, segment.read_bytes().rindex(FRAME_MAGIC) if intact_count else 0)
+    error, report = flush_spool(expected_status=1).records
+    assert (error["error"], report["stored_count"]) == ("DATA_LOSS", intact_count)
 
 
 def test_the_next_writer_sends_the_events_of_a_damaged_header_first(leave_events, story, spool):
@@ -506,7 +531,7 @@ def test_an_outage_with_many_stories_can_exceed_the_soft_descriptor_limit(start_
 
 def test_a_sent_spool_is_closed_with_its_last_writer(story, spool):
     story.writer(spool_directory=spool).append(0).result()
-    wait_until(lambda: not list_remaining_files(spool), timeout_seconds=9)  # With a writer, it stays open for 10 s.
+    wait_until(lambda: not list(spool.iterdir()), timeout_seconds=9)  # With a writer, it stays open for 10 s.
 
 
 def test_a_full_spool_refuses_events_after_the_timeout(unreachable_endpoint, story, spool, flush_spool):

@@ -57,8 +57,11 @@ void AdminWorkload::delete_temporary_story() {
   const std::string& story = client_.scenario.temporary_story;
   STORYLOG_LOG(kInfo, "deleting story={}", story);
   client_.state.history.deleted_stories.emplace(story, client_.simulator.get_time());
-  delete_story(client_.session, story, kTimeout, [](const Result<void>& deleted) {
-    if (deleted) STORYLOG_COVER("workload.story_deleted");
+  DeletionCall& call = client_.state.history.deletions.emplace_back(DeletionCall{story, client_.simulator.get_time()});
+  delete_story(client_.session, story, kTimeout, [&call, &simulator = client_.simulator](const Result<void>& deleted) {
+    if (!deleted) return;
+    STORYLOG_COVER("workload.story_deleted");
+    call.success_time = simulator.get_time();
   });
 }
 

@@ -177,6 +177,7 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload,
   client_.state.payloads.push_back(payload);
   Writer& writer = racing_writer != nullptr ? *racing_writer : writers_.at(call.story);
   call.content.payload_hash = compute_hash64(payload);
+  call.has_passed_id = !call.operation_id.empty();
   call.ordered_writer = writer.ordered_writer;
   call.seen_through = client_.seen_through;
   if (writer.acknowledged_call_time != Timestamp{} &&
@@ -222,13 +223,15 @@ void AppendWorkload::schedule_resend(size_t call_index, Writer& writer) {
     AppendCall& call = history_.appends[call_index];
     call.is_resent = true;
     call.ordered_writer = 0;  // The writer's later events were not held back.
-    submit_call(call_index, retry_horizons_.at({call.operation_id, call.content.payload_hash}), writer);
+    call.resend_horizon = retry_horizons_.at({call.operation_id, call.content.payload_hash});
+    submit_call(call_index, call.resend_horizon, writer);
   });
 }
 
 void AppendWorkload::record_result(AppendCall& call, const AppendResult& result) {
   if (call.is_resent && !result) {
     call.resend_error = result.error();
+    call.resend_return_time = client_.simulator.get_time();
     STORYLOG_LOG(kDebug, "resend story={} id={} failed: {}", call.story, call.operation_id, *call.resend_error);
     return;
   }

@@ -52,6 +52,16 @@ struct AppendCall {
   // The event was appended again with its id horizon, as Writer::resend does. Only an acknowledgement replaces `error`.
   bool is_resent = false;
   std::optional<Error> resend_error;
+  Timestamp resend_horizon{};
+  Timestamp resend_return_time{};  // With `resend_error`.
+  bool has_passed_id = false;      // Otherwise the library generated `operation_id`.
+};
+
+// A request to delete a story, which takes effect between the two times, if at all.
+struct DeletionCall {
+  std::string story;
+  Timestamp call_time;
+  Timestamp success_time = Timestamp::max();
 };
 
 struct ClaimOutcome {
@@ -126,10 +136,11 @@ struct History {
   std::deque<LeaseCall> leases;
   std::deque<ReadCall> reads;
   std::map<std::string, Timestamp> deleted_stories;  // When each one's deletion was first requested, with any outcome.
-  std::set<std::string> recreated_stories;           // Their explicit creation was requested.
-  std::map<std::string, Duration> retentions;        // The shortest that was requested, by story.
-  bool may_lose_data = false;                        // The damage exceeded the fault model.
-  std::set<std::string> accepted_loss_stories;       // A lost claim of theirs may be won again.
+  std::deque<DeletionCall> deletions;
+  std::set<std::string> recreated_stories;      // Their explicit creation was requested.
+  std::map<std::string, Duration> retentions;   // The shortest that was requested, by story.
+  bool may_lose_data = false;                   // The damage exceeded the fault model.
+  std::set<std::string> accepted_loss_stories;  // A lost claim of theirs may be won again.
   Timestamp last_read_time;  // With `may_lose_data`, the reads from this time on show what is not lost.
   // The last read started after all other calls, and is a complete, unfiltered replay of all stories that keep their
   // events.

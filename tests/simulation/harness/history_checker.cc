@@ -9,6 +9,7 @@
 #include "clock/saved_time.h"
 #include "core/format.h"
 #include "core/operation_id.h"
+#include "schema/id_record.h"
 #include "simulation/harness/lease_checker.h"
 
 namespace storylog::simulation {
@@ -18,6 +19,11 @@ using OperationKey = std::pair<std::string, std::string>;  // The story and the 
 
 // The most that injected clock drift moves a node's cluster time away from true time.
 constexpr Duration kMaxClockError = std::chrono::seconds(5);
+
+// A jump is no elapsed time.
+Duration get_elapsed_time(Timestamp start, Timestamp end) {
+  return end - start - kClockJump * std::llround(std::chrono::duration<double>(end - start) / kClockJump);
+}
 
 std::string describe_event(const StoredEvent& event) {
   return fmt::format("story={} id={} timestamp={}", event.story, event.operation_id, event.timestamp);
@@ -126,10 +132,8 @@ class HistoryChecker {
     const auto retention = history_.retentions.find(story);
     if (retention == history_.retentions.end()) return false;
     if (timestamp == Timestamp()) return true;
-    // A jump is no elapsed time.
-    Duration age = time - timestamp;
-    age -= kClockJump * std::llround(std::chrono::duration<double>(age) / kClockJump);
-    return age + kMaxClockError + kMaxSaveDelay * static_cast<int64_t>(history_.restart_from_saved_time_count) >
+    return get_elapsed_time(timestamp, time) + kMaxClockError +
+               kMaxSaveDelay * static_cast<int64_t>(history_.restart_from_saved_time_count) >
            retention->second;
   }
 
@@ -187,7 +191,7 @@ class HistoryChecker {
             earlier->content != event.content || attempts_[event.content.payload_hash].size() > 1;
         // A story that was created again knows no ids of the deleted one.
         const bool is_resent_to_new_story =
-            history_.recreated_stories.contains(event.story) &&
+            history_.recreated_stories.contains(event.story) && may_be_deleted_between(*earlier, event) &&
             std::ranges::any_of(attempts_[event.content.payload_hash], &AppendCall::is_resent);
         if ((has_two_calls && may_be_removed) || is_resent_to_new_story || is_lost(*earlier)) continue;
         report_violation("exactly once: {} repeats {}", describe_event(event), describe_event(*earlier));
@@ -195,19 +199,32 @@ class HistoryChecker {
     }
   }
 
-  // Only a resend and a generated id have a horizon that a retention can pass.
-  bool may_be_dropped_id(const AppendCall& call, const Error& error) const {
-    return error.code == ErrorCode::kExpired && history_.retentions.contains(call.story) &&
-           (call.is_resent || is_generated_id(call.operation_id));
+  bool may_be_deleted_between(const StoredEvent& earlier, const StoredEvent& event) const {
+    const Duration max_error = kMaxClockError + history_.total_clock_lag;
+    return std::ranges::any_of(history_.deletions, [&](const DeletionCall& deletion) {
+      return deletion.story == event.story && get_elapsed_time(deletion.call_time, event.timestamp) > -max_error &&
+             (deletion.success_time == Timestamp::max() ||
+              get_elapsed_time(earlier.timestamp, deletion.success_time) > -max_error);
+    });
+  }
+
+  // Returns whether `error` is right for an attempt with the retry horizon `horizon` that returned at `return_time`.
+  bool may_be_dropped_id(const AppendCall& call, const Error& error, Timestamp horizon, Timestamp return_time) const {
+    if (const auto id = parse_generated_id(call.operation_id); id && horizon == kUnknownRetryHorizon)
+      horizon = std::min(id->time, call.supplied_timestamp.value_or(Timestamp::max()));
+    return error.code == ErrorCode::kExpired && may_have_expired(call.story, horizon, return_time);
   }
 
   void check_append(const AppendCall& call) {
     const StoredEvent expected = make_event(call);
     const StoredEvent* stored = find_event({call.story, call.operation_id}, call.timestamp);
-    if (call.resend_error && !may_be_dropped_id(call, *call.resend_error))
+    if (call.resend_error && !may_be_dropped_id(call, *call.resend_error, call.resend_horizon, call.resend_return_time))
       check_append_error(call.story, call.operation_id, *call.resend_error);
     if (call.error) {
-      if (!may_be_dropped_id(call, *call.error)) check_append_error(call.story, call.operation_id, *call.error);
+      // A first attempt has a horizon only if the caller passed a generated id.
+      const bool has_horizon = call.has_passed_id && is_generated_id(call.operation_id);
+      if (!has_horizon || !may_be_dropped_id(call, *call.error, kUnknownRetryHorizon, call.return_time))
+        check_append_error(call.story, call.operation_id, *call.error);
       if (call.error->code == ErrorCode::kOutsideAcceptanceWindow && !call.supplied_timestamp) {
         report_violation("error: id={} supplied no timestamp, but failed with {}", call.operation_id, *call.error);
       }

@@ -30,7 +30,7 @@ struct BacklogSenderTest : ::testing::Test, FakeCluster, SpoolObserver {
       log.save_story_id(story);
       ASSERT_TRUE(log.append_event({kUnstamped, std::to_string(index), "", "", "payload"}));
     }
-    sender.emplace(session, list_spool(directory.get_path(), "")->ended_logs, /*is_forced=*/false, *this);
+    sender.emplace(session, *sync_pool, list_spool(directory.get_path(), "")->ended_logs, /*is_forced=*/false, *this);
   }
 
   void handle_result(const SpoolLog&, const SpooledEvent&, AppendResult result) override { EXPECT_TRUE(result); }
@@ -40,6 +40,7 @@ struct BacklogSenderTest : ::testing::Test, FakeCluster, SpoolObserver {
 
   const TemporaryDirectory directory;
   Session& session = start_session();
+  const std::unique_ptr<WorkerPool> sync_pool = session.get_runtime().create_worker_pool("sync", 1);
   std::optional<BacklogSender> sender;
   std::vector<ErrorCode> error_codes;
 };
@@ -75,7 +76,7 @@ TEST_F(BacklogSenderTest, DoesNotSkipALogBecauseOfAnOutdatedCache) {
 // Each attempt times out after 2 min, and the sender then restarts.
 TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSent) {
   SpoolLog log(directory.get_path(), kStoryPath, 0);
-  LogSender log_sender(session, log, *this);
+  LogSender log_sender(session, *sync_pool, log, *this);
   drops_request = [](const AppendRequest&) { return true; };
   const Timestamp start_time = get_cluster_time();
   for (const char* operation_id : {"sent", "unsent-1", "unsent-2"}) {
@@ -107,7 +108,7 @@ struct SpoolCopyTest : BacklogSenderTest {
       for (size_t index = first_index; index < first_index + kLogEventCount; ++index)
         ASSERT_TRUE(log.append_event({kUnstamped, std::to_string(index), "", "", payload}));
     }
-    sender.emplace(session, list_spool(path, "")->ended_logs, /*is_forced=*/false, *this);
+    sender.emplace(session, *sync_pool, list_spool(path, "")->ended_logs, /*is_forced=*/false, *this);
     simulator.run_for(100ms);
     std::filesystem::rename(path, renamed_path);
     std::filesystem::copy(renamed_path, path);

@@ -275,8 +275,7 @@ TEST(StoredFormats, DecodesWalProgressOfVersion2) { check_wal_progress("wal_prog
 TEST(StoredFormats, DecodesEmptyTails) { check_record("empty_tails", EmptyTailList{{{kStory, kStart, kStart + 1s}}}); }
 
 TEST(StoredFormats, DecodesSpool) {
-  EXPECT_EQ(*client::decode_spool_header(load_sample("spool_header", "")),
-            (client::SpoolHeader{"c/s", kStory, 9, 0, {}, 0}));
+  EXPECT_EQ(*client::decode_spool_header(load_sample("spool_header", "")), (client::SpoolHeader{"c/s", kStory, 9, 0}));
   std::string frame;
   client::encode_spool_frame(kEvents[0], 9, frame);
   EXPECT_EQ(client::decode_spool_frames(SharedBytes(load_sample("spool_frame", frame)), 9).events.at(0).view,
@@ -299,7 +298,7 @@ TEST(StoredFormats, DecodesSpoolOfVersion3) {
 
 TEST(StoredFormats, DecodesSpoolOfVersion2) {
   EXPECT_EQ(*client::decode_spool_header(load_sample("spool_header_2", "")),
-            (client::SpoolHeader{"c/s", kStory, 9, 12, {}, 0}));
+            (client::SpoolHeader{"c/s", kStory, 9, 12}));
   std::string frame;
   client::encode_story_frame({"c/s", kStory}, 9, frame);
   const client::SpoolStory story =

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <boost/algorithm/hex.hpp>
+
 namespace storylog::client {
 namespace {
 
@@ -17,6 +19,16 @@ std::string encode_frames() {
     bytes += frame;
   }
   return bytes;
+}
+
+void expect_repair_of_each_byte(const std::string& bytes) {
+  const SpoolHeader header = *decode_spool_header(bytes);
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    std::string changed_bytes = bytes;
+    ++changed_bytes[index];
+    EXPECT_EQ(decode_spool_header(changed_bytes).error().code, ErrorCode::kDataLoss);
+    EXPECT_EQ(repair_spool_header(changed_bytes), header);
+  }
 }
 
 TEST(SpoolFormatTest, EveryTruncationIsATornFrame) {
@@ -46,12 +58,15 @@ TEST(SpoolFormatTest, RefusesAndRepairsAHeaderWithAChangedByte) {
   const SpoolHeader header{"lab/run", StoryId{7}, kStartOffset, 2 * kStartOffset, Timestamp(5s), 3 * kStartOffset};
   const std::string bytes = encode_spool_header(header);
   EXPECT_EQ(*decode_spool_header(bytes), header);
-  for (size_t index = 0; index < bytes.size(); ++index) {
-    std::string changed_bytes = bytes;
-    ++changed_bytes[index];
-    EXPECT_EQ(decode_spool_header(changed_bytes).error().code, ErrorCode::kDataLoss);
-    EXPECT_EQ(repair_spool_header(changed_bytes), header);
-  }
+  expect_repair_of_each_byte(bytes);
+}
+
+TEST(SpoolFormatTest, RefusesAndRepairsAReleasedHeaderWithAChangedByte) {
+  // The samples spool_header and spool_header_2 of the stored formats.
+  for (const std::string digits :
+       {"534c53504f4f4c014f5ccc927ad03b7d0b000000000000000900000000000000632f73",
+        "534c53504f4f4c022624aff31bceddd60b0000000000000009000000000000000c00000000000000632f73"})
+    expect_repair_of_each_byte(boost::algorithm::unhex(digits));
 }
 
 TEST(SpoolFormatTest, AHorizonAppliesOnlyToTheNextEvent) {

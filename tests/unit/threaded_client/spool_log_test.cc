@@ -223,8 +223,31 @@ TEST_F(SpoolDirectoryTest, AnAttemptLimitLastsUntilAnAttemptExceedsIt) {
   log->record_attempt({attempted_offset + 1, Timestamp(9s)});
   log->release_locks();
   const AttemptedRange range = acquire_ended_log()->get_attempted_range();
-  EXPECT_EQ(range.end_offset, log_.get_end_offset());
+  EXPECT_EQ(range.end_offset, attempted_offset + 1);
   EXPECT_EQ(range.id_horizon, Timestamp(9s));
+}
+
+TEST_F(SpoolDirectoryTest, NoEventOfAWriterThatIsKilledBeforeItsFirstRequestCountsAsSent) {
+  append_events(2);
+  EXPECT_EQ(acquire_ended_log()->get_attempted_range().end_offset, 0);
+}
+
+TEST_F(SpoolDirectoryTest, OnlyAnAttemptThatAnOutdatedHeaderWouldDenyWaitsForASync) {
+  const auto expect_sync = [](SpoolLog& log, Timestamp id_horizon) {
+    EXPECT_FALSE(log.record_attempt({log.get_end_offset(), id_horizon}));
+    EXPECT_FALSE(log.record_attempt({log.get_end_offset(), id_horizon}));
+    log.create_header_sync()();
+    EXPECT_TRUE(log.record_attempt({log.get_end_offset(), id_horizon}));
+  };
+  append_events(1);
+  expect_sync(log_, Timestamp(5s));
+  append_events(1);
+  EXPECT_TRUE(log_.record_attempt({log_.get_end_offset(), Timestamp(9s)}));
+  expect_sync(log_, Timestamp(7s));
+  log_.limit_attempts();
+  append_events(1);
+  expect_sync(log_, Timestamp(7s));
+  expect_sync(*acquire_ended_log(), Timestamp(7s));
 }
 
 TEST_F(SpoolDirectoryTest, AWriterFollowsARenameIfACopyHasTheOldPath) {
