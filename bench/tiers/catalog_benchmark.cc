@@ -73,7 +73,7 @@ class CatalogBenchmark {
       const Timestamp timestamp(Duration(runtime_.generate_random() % get_nanoseconds(record_.merged_through)));
       Catalog catalog(runtime_, metadata_);
       SegmentLocator locator(catalog, [this](StoryId story, const Extent& extent, const Callback<Manifest>& callback) {
-        archive_.read_ranges(extent.file, {extent.bytes}, [=](const Result<std::string>& bytes) {
+        archive_.read_ranges(extent, {extent.bytes}, [=](const Result<std::string>& bytes) {
           callback(bytes ? decode_manifest(story, *bytes) : bytes.error());
         });
       });

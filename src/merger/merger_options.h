@@ -23,6 +23,10 @@ struct MergerOptions {
   uint64_t min_sliced_id_count = uint64_t{1} << 26;
   uint64_t ids_per_second_per_slice = 25'000;
 
+  uint64_t permanent_pack_bytes = 32 * kMiB;
+  // A replaced pack stays for this many grace periods, so that backups and offline reads rarely miss it.
+  int replaced_pack_grace_count = 30;
+
   // Of a merger's own files, whose reads cost no archive traffic.
   Duration get_local_scrub_interval() const { return scrub_interval > 0s && scrub_interval < 1h ? scrub_interval : 1h; }
 

@@ -25,6 +25,9 @@ struct ByteRange {
   STORYLOG_FIELDS((1, offset), (2, size_bytes))
 };
 
+// The Extent::pack_generation of a pack that no other one replaces.
+constexpr uint8_t kPermanentGeneration = 255;
+
 // The location of one story's range [start, end): a segment, or a manifest that lists shorter extents.
 struct Extent {
   Timestamp start;
@@ -43,8 +46,14 @@ struct Extent {
   uint64_t record_bytes = 0;
   Timestamp last_loss_at;         // With `is_lost`, the highest ReadShardReply::last_loss_at of the read that built it.
   Timestamp ids_expired_through;  // The id floor: its events may reuse the ids of events below it. Unset in a manifest.
+  // Both are set only if the file is a pack: an archive object with nothing but this extent.
+  StoryId pack_story;
+  uint8_t pack_generation = 0;  // It exceeds those of the pack's sources, unless the pack is a manifest.
 
   bool is_archived() const { return holders.empty(); }
+  bool is_pack() const { return pack_generation > 0; }
+  // No pack replaces such an extent, and only those are listed in new manifests.
+  bool is_permanent() const { return pack_generation == kPermanentGeneration || !file; }
   // Equality decides whether a file is deleted, so it ignores the totals, which one copy of an extent may lack.
   bool operator==(const Extent& other) const {
     const auto tie_fields = [](const Extent& extent) {
@@ -56,7 +65,7 @@ struct Extent {
 
   STORYLOG_FIELDS((1, start), (2, end), (3, empty_through), (4, file), (5, bytes), (6, index_size_bytes), (7, level),
                   (8, holders), (10, is_lost), (11, excludes_loss), (12, last_loss_at), (20, event_count),
-                  (21, record_bytes), (22, ids_expired_through))
+                  (21, record_bytes), (22, ids_expired_through), (125, pack_story), (126, pack_generation))
 };
 
 // Returns the extent of a range of which no event survived.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -17,6 +18,12 @@ struct ObjectInfo {
   std::string key;
   uint64_t size_bytes = 0;
 };
+
+// Sorts `objects` by key, and removes all but the first `max_count`.
+inline void keep_first_objects(std::vector<ObjectInfo>& objects, size_t max_count) {
+  std::ranges::sort(objects, {}, &ObjectInfo::key);
+  objects.resize(std::min(objects.size(), max_count));
+}
 
 // The archive's storage: S3 or a shared directory. Objects are immutable, and a key is never reused for other bytes.
 // Keys consist of ASCII letters, digits, '-', '_', '.' and '/'.
@@ -55,6 +62,16 @@ class ObjectStore {
   virtual Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) = 0;
   // Like list_objects, and includes the objects at any depth.
   virtual Result<std::vector<ObjectInfo>> list_tree(const std::string& prefix) = 0;
+  // Returns the first `max_count` objects of list_tree whose keys exceed `start_after`. Fewer mean that no more exist.
+  // A store that is not in memory overrides it, so that its cost does not grow with the other objects.
+  virtual Result<std::vector<ObjectInfo>> list_range(const std::string& prefix, const std::string& start_after,
+                                                     size_t max_count) {
+    Result<std::vector<ObjectInfo>> objects = list_tree(prefix);
+    if (!objects) return objects;
+    std::erase_if(*objects, [&](const ObjectInfo& object) { return object.key <= start_after; });
+    keep_first_objects(*objects, max_count);
+    return objects;
+  }
 };
 
 }  // namespace storylog

@@ -72,11 +72,12 @@ void Archive::restore_file(const EncodedFile& file, const Callback<void>& callba
   run_upload([this, file] { return upload_file(*store_, file); }, callback);
 }
 
-void Archive::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback) {
+void Archive::read_ranges(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback) {
+  const SegmentFileId file = extent.file;
   const RewrittenFilePointer* cached = rewritten_files_.find(file);
   const auto rewritten = std::make_shared<RewrittenFilePointer>(cached != nullptr ? *cached : nullptr);
-  auto job = [this, file, rewritten, ranges = std::move(ranges)] {
-    return read_archived_ranges(*store_, file, ranges, *rewritten);
+  auto job = [this, extent, rewritten, ranges = std::move(ranges)] {
+    return read_archived_ranges(*store_, extent, ranges, *rewritten);
   };
   run_job<std::string>(*read_pool_, std::move(job), [this, file, rewritten, callback](Result<std::string> bytes) {
     if (*rewritten) rewritten_files_.insert(file, *rewritten, (*rewritten)->entries.size());
@@ -84,9 +85,9 @@ void Archive::read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, con
   });
 }
 
-void Archive::read_summary(SegmentFileId file, const Callback<FileSummary>& callback) {
+void Archive::read_summary(const Extent& extent, const Callback<FileSummary>& callback) {
   run_job(
-      *read_pool_, [this, file] { return read_file_summary(*store_, file); }, callback);
+      *read_pool_, [this, extent] { return read_file_summary(*store_, extent); }, callback);
 }
 
 void Archive::read_manifest_copy(const Extent& extent, const Callback<std::string>& callback) {

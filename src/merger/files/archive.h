@@ -36,9 +36,9 @@ class Archive {
   // published goes through FileReplicator.
   void store_file(SegmentFileDraft draft, const Callback<EncodedFile>& callback);
   void restore_file(const EncodedFile& file, const Callback<void>& callback);
-  // Yields the concatenation of `ranges`. A missing or truncated object is kDataLoss.
-  void read_ranges(SegmentFileId file, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
-  void read_summary(SegmentFileId file, const Callback<FileSummary>& callback);
+  // Yields the concatenation of `ranges` of the extent's file. A missing or truncated object is kDataLoss.
+  void read_ranges(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
+  void read_summary(const Extent& extent, const Callback<FileSummary>& callback);
   // Yields the summary's copy of a manifest.
   void read_manifest_copy(const Extent& extent, const Callback<std::string>& callback);
   // Deletes the file's summary and then `object`. Requires that all entries of the file are obsolete.

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/logging.h"
+#include "merger/files/pack_key.h"
 #include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
 
@@ -122,6 +123,10 @@ std::string make_archive_key(SegmentFileId file) {
   return make_directory_prefix(file.value % kArchiveDirectoryCount) + format_segment_file_name(file);
 }
 
+std::string make_archive_key(const Extent& extent) {
+  return extent.is_pack() ? make_pack_key(extent) : make_archive_key(extent.file);
+}
+
 Result<std::vector<ArchiveObject>> list_rewritten_objects(ObjectStore& store, SegmentFileId file) {
   std::vector<ArchiveObject> objects;
   const std::string pattern = make_rewritten_pattern(file);
@@ -146,6 +151,16 @@ Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file,
     return store.read_object(rewritten->object.key, *offset, range.size_bytes);
   };
   return read_archived_file(store, file, rewritten, ranges, [&] { return read_byte_ranges(ranges, read_range); });
+}
+
+Result<std::string> read_archived_ranges(ObjectStore& store, const Extent& extent, const std::vector<ByteRange>& ranges,
+                                         RewrittenFilePointer& rewritten) {
+  if (!extent.is_pack()) return read_archived_ranges(store, extent.file, ranges, rewritten);
+  const std::string key = make_pack_key(extent);
+  Result<std::string> bytes =
+      read_byte_ranges(ranges, [&](ByteRange range) { return store.read_object(key, range.offset, range.size_bytes); });
+  if (bytes || bytes.error().code != ErrorCode::kNotFound) return bytes;
+  return make_error(ErrorCode::kDataLoss, "archive object {} is missing", key);
 }
 
 Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file,

@@ -38,11 +38,17 @@ struct VerifiedFile {
 
 // Returns the key of the original object.
 std::string make_archive_key(SegmentFileId file);
+// The same for the file of `extent`, which may be a pack.
+std::string make_archive_key(const Extent& extent);
 
 // Returns the concatenation of `ranges`, or kDataLoss if no object holds them. `rewritten` is the file's last known
 // location, or null for the original object; the call updates it.
 Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file, const std::vector<ByteRange>& ranges,
                                          RewrittenFilePointer& rewritten);
+// The same for the file of `extent`, which may be a pack. `ranges` are relative to the file.
+Result<std::string> read_archived_ranges(ObjectStore& store, const Extent& extent, const std::vector<ByteRange>& ranges,
+                                         RewrittenFilePointer& rewritten);
+
 // Verifies the whole object that read_archived_ranges prefers. Like that function, it returns kDataLoss if the file is
 // lost, and another error if that is unknown. `original_size_bytes` is absent if a listing lacks the original object.
 Result<VerifiedFile> verify_archived_file(ObjectStore& store, SegmentFileId file,

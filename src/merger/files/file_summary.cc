@@ -4,6 +4,7 @@
 
 #include "core/bytes.h"
 #include "core/units.h"
+#include "merger/files/pack_key.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
@@ -13,19 +14,18 @@ namespace {
 
 constexpr uint64_t kMaxSummaryBytes = 256 * kMiB;  // Protects against a damaged size field.
 constexpr int kMaxReadAttemptCount = 3;
-constexpr std::string_view kSummarySuffix = ".summary";
 
 std::string make_summary_prefix(size_t directory_index) { return fmt::format("summaries/{:02x}/", directory_index); }
 
-Result<ArchiveObject> locate_summary(ObjectStore& store, SegmentFileId file) {
-  const std::string key = make_summary_key(file);
+Result<ArchiveObject> locate_summary(ObjectStore& store, const Extent& extent) {
+  const std::string key = make_summary_key(extent);
   const Result<std::string> size_field = store.read_object(key, 0, sizeof(uint64_t));
   if (!size_field && size_field.error().code != ErrorCode::kNotFound) return size_field.error();
   const uint64_t record_bytes = size_field ? load_value<uint64_t>(size_field->data()) : 0;
   if (record_bytes == 0 || record_bytes > kMaxSummaryBytes) {
     return make_error(ErrorCode::kDataLoss, "archive object {} is missing or damaged", key);
   }
-  return ArchiveObject{file, key, sizeof(uint64_t) + record_bytes};
+  return ArchiveObject{extent.file, key, sizeof(uint64_t) + record_bytes};
 }
 
 Result<FileSummary> read_summary_record(ObjectStore& store, const ArchiveObject& object) {
@@ -57,7 +57,11 @@ std::string make_summary_key(SegmentFileId file) {
   return fmt::format("{}{:016x}{}", make_summary_prefix(file.value % kArchiveDirectoryCount), file, kSummarySuffix);
 }
 
-Result<void> write_file_summary(ObjectStore& store, const SegmentFileTable& table, std::string_view content) {
+std::string make_summary_key(const Extent& extent) {
+  return extent.is_pack() ? make_pack_key(extent, kSummarySuffix) : make_summary_key(extent.file);
+}
+
+Result<std::string> encode_file_summary(const SegmentFileTable& table, std::string_view content) {
   FileSummary summary{.entries = table.entries};
   for (const SegmentFileEntry& entry : table.entries) {
     const std::string_view segment = content.substr(0, entry.extent.bytes.size_bytes);
@@ -73,17 +77,29 @@ Result<void> write_file_summary(ObjectStore& store, const SegmentFileTable& tabl
     for (const IdSection& section : index->id_sections) id_sections.append(get_section(segment, section.bytes));
   }
   const std::string sealed = seal_record(summary);
-  return store.put_object(make_summary_key(table.file), std::string(view_bytes(uint64_t{sealed.size()})) + sealed);
+  return std::string(view_bytes(uint64_t{sealed.size()})) + sealed;
+}
+
+Result<void> write_file_summary(ObjectStore& store, const SegmentFileTable& table, std::string_view content) {
+  const Result<std::string> summary = encode_file_summary(table, content);
+  if (!summary) return summary.error();
+  const bool is_pack = !table.entries.empty() && table.entries.front().extent.is_pack();
+  return store.put_object(is_pack ? make_summary_key(table.entries.front().extent) : make_summary_key(table.file),
+                          *summary);
 }
 
 Result<FileSummary> read_file_summary(ObjectStore& store, SegmentFileId file) {
-  Result<ArchiveObject> object = locate_summary(store, file);
+  return read_file_summary(store, Extent{.file = file});
+}
+
+Result<FileSummary> read_file_summary(ObjectStore& store, const Extent& extent) {
+  Result<ArchiveObject> object = locate_summary(store, extent);
   for (int attempt = 0; object && attempt < kMaxReadAttemptCount; ++attempt) {
     Result<FileSummary> summary = read_summary_record(store, *object);
     if (summary) return summary;
     // The summary may have been replaced by one of another size since its size field was read.
     const uint64_t size_bytes = object->size_bytes;
-    object = locate_summary(store, file);
+    object = locate_summary(store, extent);
     if (object && object->size_bytes == size_bytes) return summary;
   }
   if (!object) return object.error();
@@ -91,7 +107,8 @@ Result<FileSummary> read_file_summary(ObjectStore& store, SegmentFileId file) {
 }
 
 Result<void> restore_file_summary(ObjectStore& store, const ArchiveObject& object) {
-  const Result<ArchiveObject> summary = locate_summary(store, object.file);
+  const Result<ArchiveObject> summary =
+      locate_summary(store, parse_pack_key(object.key).value_or(Extent{.file = object.file}));
   Result<void> present = summary ? probe_object(store, *summary) : summary.error();
   if (present || present.error().code != ErrorCode::kDataLoss) return present;
   const Result<SegmentFileDraft> file = read_verified_object(store, object);
@@ -99,7 +116,7 @@ Result<void> restore_file_summary(ObjectStore& store, const ArchiveObject& objec
 }
 
 Result<std::string> read_summarized_manifest(ObjectStore& store, const Extent& extent) {
-  const Result<FileSummary> summary = read_file_summary(store, extent.file);
+  const Result<FileSummary> summary = read_file_summary(store, extent);
   if (!summary) return summary.error();
   uint64_t offset = 0;
   for (const SegmentFileEntry& entry : summary->entries) {
@@ -107,15 +124,15 @@ Result<std::string> read_summarized_manifest(ObjectStore& store, const Extent& e
       return summary->manifests.substr(offset, extent.bytes.size_bytes);
     if (entry.extent.level > 0) offset += entry.extent.bytes.size_bytes;
   }
-  return make_error(ErrorCode::kDataLoss, "archive object {} lacks the manifest", make_summary_key(extent.file));
+  return make_error(ErrorCode::kDataLoss, "archive object {} lacks the manifest", make_summary_key(extent));
 }
 
-Result<void> restore_manifest_object(ObjectStore& store, SegmentFileId file) {
-  const Result<FileSummary> summary = read_file_summary(store, file);
+Result<void> restore_manifest_object(ObjectStore& store, const Extent& extent) {
+  const Result<FileSummary> summary = read_file_summary(store, extent);
   if (!summary) return summary.error();
   if (summary->manifests.empty())
-    return make_error(ErrorCode::kDataLoss, "archive object {} has no manifest", make_summary_key(file));
-  SegmentFileDraft draft{.table = {.file = file}};
+    return make_error(ErrorCode::kDataLoss, "archive object {} has no manifest", make_summary_key(extent));
+  SegmentFileDraft draft{.table = {.file = extent.file}};
   const auto add_entry = [&](const SegmentFileEntry& entry, std::string_view bytes) {
     draft.table.entries.push_back(entry);
     draft.content.resize(entry.extent.bytes.offset);
@@ -126,7 +143,7 @@ Result<void> restore_manifest_object(ObjectStore& store, SegmentFileId file) {
   for (auto entry = summary->entries.begin(); entry != summary->entries.end(); ++entry) {
     if (entry->extent.level == 0) continue;
     if (entry->extent.bytes.size_bytes > manifests.size())
-      return make_error(ErrorCode::kDataLoss, "archive object {} lacks a manifest", make_summary_key(file));
+      return make_error(ErrorCode::kDataLoss, "archive object {} lacks a manifest", make_summary_key(extent));
     const std::string_view manifest = manifests.substr(0, entry->extent.bytes.size_bytes);
     manifests.remove_prefix(manifest.size());
     if (entry != summary->entries.begin() && entry[-1].extent.level == 0) {
@@ -137,7 +154,7 @@ Result<void> restore_manifest_object(ObjectStore& store, SegmentFileId file) {
     add_entry(*entry, manifest);
   }
   draft.finish_content();
-  return store.put_object(make_archive_key(file), draft.content + encode_file_trailer(draft.table));
+  return store.put_object(make_archive_key(extent), draft.content + encode_file_trailer(draft.table));
 }
 
 Result<std::vector<SegmentFileId>> list_summarized_files(ObjectStore& store, size_t directory_index) {

@@ -36,7 +36,7 @@ std::vector<std::vector<ByteRange>> split_for_transfer(const std::vector<ByteRan
 }  // namespace
 
 struct SegmentFetcher::Fetch {
-  SegmentFileId file;
+  Extent extent;
   std::vector<ByteRange> ranges;  // Relative to the file.
   std::vector<DiskId> sources;    // Those that have not failed. The last is being read.
   Decoder decode;
@@ -69,9 +69,9 @@ void SegmentFetcher::fetch_manifest(StoryId story, const Extent& extent, Callbac
       const Result<Manifest> copy = bytes ? decode_manifest(story, *bytes) : bytes.error();
       if (!copy) return callback(copy.error().code == ErrorCode::kDataLoss ? cause : copy.error());
       if (cause.code != ErrorCode::kDataLoss) return callback(copy);
-      STORYLOG_LOG(kWarning, "restoring archive object {} from its summary", make_archive_key(extent.file));
+      STORYLOG_LOG(kWarning, "restoring archive object {} from its summary", make_archive_key(extent));
       archive_.run_maintenance_job<void>(
-          [file = extent.file](ObjectStore& store) { return restore_manifest_object(store, file); },
+          [extent](ObjectStore& store) { return restore_manifest_object(store, extent); },
           [callback, copy](const Result<void>& /*restored*/) { callback(copy); });
     });
   };
@@ -94,7 +94,7 @@ void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ra
     callback(result);
   };
   read_next_copy(std::make_shared<Fetch>(
-      Fetch{extent.file, std::move(ranges), std::move(sources), std::move(decode), thread, std::move(on_finished)}));
+      Fetch{extent, std::move(ranges), std::move(sources), std::move(decode), thread, std::move(on_finished)}));
 }
 
 void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
@@ -109,8 +109,8 @@ void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
         [decode = fetch->decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); }, on_decoded);
   };
   const DiskId source = fetch->sources.back();
-  if (source == kArchiveSource) return archive_.read_ranges(fetch->file, fetch->ranges, on_read);
-  if (source == context_.self.disk) return local_files_.read_ranges(fetch->file, fetch->ranges, on_read);
+  if (source == kArchiveSource) return archive_.read_ranges(fetch->extent, fetch->ranges, on_read);
+  if (source == context_.self.disk) return local_files_.read_ranges(fetch->extent.file, fetch->ranges, on_read);
   if (directory_.find_merger(source) != nullptr) return read_from_peer(fetch, source, on_read);
   // Only a current listing proves that the disk was removed.
   directory_.refresh_listing([=, this](const Result<void>& refreshed) {
@@ -125,7 +125,8 @@ void SegmentFetcher::read_from_peer(const FetchPointer& fetch, DiskId disk, cons
   const auto result = std::make_shared<Result<std::string>>(std::string());
   const auto read_group = [=, this, address = holder->node.address](size_t index, const Task& on_done) {
     if (!*result) return on_done();
-    context_.get_rpc_client().call(address, ReadFileRangesRequest{disk, fetch->file, groups[index]}, kPeerReadTimeout,
+    context_.get_rpc_client().call(address, ReadFileRangesRequest{disk, fetch->extent.file, groups[index]},
+                                   kPeerReadTimeout,
                                    [result, on_done](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
                                      (*result)->append(bytes.view());
                                      if (!reply) *result = reply.error();
@@ -157,18 +158,18 @@ void SegmentFetcher::search_upload_copies(const FetchPointer& fetch) {
 
 void SegmentFetcher::handle_copy_failure(const FetchPointer& fetch, const Error& error) {
   const bool is_lost = error.code == ErrorCode::kDataLoss;
-  if (is_lost) local_files_.mark_degraded(fetch->file, error.message);
+  if (is_lost) local_files_.mark_degraded(fetch->extent.file, error.message);
   fetch->is_any_copy_unreachable |= !is_lost;
   if (!is_lost || !fetch->seeks_upload_copy) fetch->causes += (fetch->causes.empty() ? "" : "; ") + error.message;
   const DiskId failed_source = fetch->sources.back();
   fetch->sources.pop_back();
-  if (is_lost && failed_source == kArchiveSource) return search_upload_copies(fetch);
+  if (is_lost && failed_source == kArchiveSource && !fetch->extent.is_pack()) return search_upload_copies(fetch);
   if (!fetch->sources.empty()) {
     STORYLOG_COVER("merger.read_other_copy");
     return read_next_copy(fetch);
   }
   fetch->callback(make_error(fetch->is_any_copy_unreachable ? ErrorCode::kUnavailable : ErrorCode::kDataLoss,
-                             "no copy of segment file {:016x} is readable: {}", fetch->file, fetch->causes));
+                             "no copy of segment file {:016x} is readable: {}", fetch->extent.file, fetch->causes));
 }
 
 }  // namespace storylog

@@ -75,7 +75,7 @@ void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callb
 
 void IdSectionReader::read_summary(StoryId story, const Extent& extent, const Error& cause,
                                    const Callback<IdLocationsPointer>& callback) {
-  tiers_.archive.read_summary(extent.file, [=](const Result<FileSummary>& summary) {
+  tiers_.archive.read_summary(extent, [=](const Result<FileSummary>& summary) {
     for (size_t index = 0; summary && index < summary->entries.size(); ++index) {
       if (summary->entries[index].story != story || summary->entries[index].extent != extent) continue;
       auto locations = std::make_shared<std::vector<IdLocation>>();

@@ -99,7 +99,7 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
 }
 
 void ArchiveCollector::collect_lost_file(SegmentFileId file) {
-  tiers_.archive.read_summary(file, [this, file](const Result<FileSummary>& summary) {
+  tiers_.archive.read_summary({.file = file}, [this, file](const Result<FileSummary>& summary) {
     if (!summary) return;
     check_obsolete(tiers_, summary->entries, [this, file](const Result<bool>& is_obsolete) {
       if (is_obsolete && *is_obsolete)

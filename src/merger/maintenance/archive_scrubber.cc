@@ -28,7 +28,7 @@ bool is_same_entry(const SegmentFileEntry& entry, const LostEntry& loss) {
 }
 
 std::string describe_file(const Extent& extent) {
-  return extent.is_archived() ? "archive object " + make_archive_key(extent.file)
+  return extent.is_archived() ? "archive object " + make_archive_key(extent)
                               : fmt::format("both copies of merged file {:016x}", extent.file);
 }
 
@@ -260,7 +260,7 @@ void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {
     STORYLOG_LOG(kError, "found {} missing or damaged: story {:?} has lost [{}, {})", describe_file(entry.extent), path,
                  entry.extent.empty_through, entry.extent.end);
     is_known_object || !entry.extent.is_archived() ? finish_check(size_bytes)
-                                                   : tiers_.archive.read_summary(file, on_summary);
+                                                   : tiers_.archive.read_summary(entry.extent, on_summary);
   };
   read_record<StoryPathRecord>(tiers_.metadata, make_story_path_key(entry.story), on_path);
 }
@@ -306,7 +306,7 @@ std::vector<LostArchiveRange> ArchiveScrubber::list_lost_ranges() const {
   ranges.reserve(state_.losses.size());
   for (const auto& [entry, path] : state_.losses) {
     if (entry.extent.is_archived())
-      ranges.push_back({make_archive_key(entry.extent.file), path, entry.extent.empty_through, entry.extent.end});
+      ranges.push_back({make_archive_key(entry.extent), path, entry.extent.empty_through, entry.extent.end});
   }
   return ranges;
 }

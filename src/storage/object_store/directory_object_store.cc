@@ -65,6 +65,32 @@ class DirectoryObjectStore final : public ObjectStore {
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override { return list_files(prefix, false); }
   Result<std::vector<ObjectInfo>> list_tree(const std::string& prefix) override { return list_files(prefix, true); }
 
+  Result<std::vector<ObjectInfo>> list_range(const std::string& prefix, const std::string& start_after,
+                                             size_t max_count) override {
+    std::vector<ObjectInfo> objects;
+    const Result<std::vector<std::string>> names = reader_.list_directory(get_parent_path(get_path(prefix)));
+    if (is_not_found(names) || max_count == 0) return objects;
+    if (!names) return names.error();
+    for (const std::string& name : *names) {
+      const std::string key = prefix + name;
+      // The keys in the directory "a" follow the key "a.b", so the names are not in the order of their keys.
+      if (objects.size() >= max_count) keep_first_objects(objects, max_count);
+      if (objects.size() == max_count && key > objects.back().key) break;
+      if (name.starts_with('.') || key + static_cast<char>('/' + 1) <= start_after) continue;
+      if (reader_.list_directory(get_path(key))) {
+        Result<std::vector<ObjectInfo>> descendants = list_range(key + "/", start_after, max_count);
+        if (!descendants) return descendants;
+        std::ranges::move(*descendants, std::back_inserter(objects));
+      } else if (key > start_after) {
+        const Result<uint64_t> size_bytes = get_file_size(get_path(key));
+        if (!size_bytes && !is_not_found(size_bytes)) return size_bytes.error();
+        if (size_bytes) objects.push_back({key, *size_bytes});
+      }
+    }
+    keep_first_objects(objects, max_count);
+    return objects;
+  }
+
  private:
   Result<std::vector<ObjectInfo>> list_files(const std::string& prefix, bool is_recursive) {
     std::vector<ObjectInfo> objects;

@@ -26,6 +26,21 @@ bool is_marker_key(std::string_view key) {
          key.find("-member-") != std::string_view::npos;
 }
 
+// Invalid keys do not count towards `max_count`, because a short result means the end of the listing.
+Result<std::vector<ObjectInfo>> list_valid_range(ObjectStore& store, const std::string& prefix, std::string start_after,
+                                                 size_t max_count) {
+  std::vector<ObjectInfo> objects;
+  while (objects.size() < max_count) {
+    Result<std::vector<ObjectInfo>> page = store.list_range(prefix, start_after, max_count);
+    if (!page) return page;
+    std::ranges::copy_if(*page, std::back_inserter(objects),
+                         [](const ObjectInfo& object) { return validate_key(object.key).has_value(); });
+    if (page->size() < max_count) break;
+    start_after = page->back().key;
+  }
+  return objects;
+}
+
 class PartitionedObjectStore final : public ObjectStore {
  public:
   PartitionedObjectStore(std::vector<ArchiveMember> members, LocationOwner owner)
@@ -88,20 +103,29 @@ class PartitionedObjectStore final : public ObjectStore {
   }
 
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
-    return list_members(prefix, &ObjectStore::list_objects);
+    return list_members(prefix, [&](ObjectStore& store) { return store.list_objects(prefix); });
   }
 
   Result<std::vector<ObjectInfo>> list_tree(const std::string& prefix) override {
-    return list_members(prefix, &ObjectStore::list_tree);
+    return list_members(prefix, [&](ObjectStore& store) { return store.list_tree(prefix); });
+  }
+
+  Result<std::vector<ObjectInfo>> list_range(const std::string& prefix, const std::string& start_after,
+                                             size_t max_count) override {
+    Result<std::vector<ObjectInfo>> objects = list_members(
+        prefix, [&](ObjectStore& store) { return list_valid_range(store, prefix, start_after, max_count); });
+    if (objects) keep_first_objects(*objects, max_count);
+    return objects;
   }
 
  private:
-  Result<std::vector<ObjectInfo>> list_members(const std::string& prefix, decltype(&ObjectStore::list_objects) list) {
+  template <typename List>
+  Result<std::vector<ObjectInfo>> list_members(const std::string& prefix, const List& list) {
     if (!prefix.ends_with('/')) return make_error(ErrorCode::kInvalidArgument, "prefix={:?} must end with '/'", prefix);
     if (const Result<void> result = validate_key(prefix.substr(0, prefix.size() - 1)); !result) return result.error();
     std::vector<ObjectInfo> objects;
     for (size_t index = 0; index < members_.size(); ++index) {
-      const auto listing = call_between_marker_checks(index, [&](ObjectStore& store) { return (store.*list)(prefix); });
+      const auto listing = call_between_marker_checks(index, list);
       if (!listing) return listing.error();
       // Other tools leave keys that no other call accepts, such as the placeholders of directories.
       std::ranges::copy_if(*listing, std::back_inserter(objects),

@@ -17,6 +17,7 @@ constexpr int kMaxFailureCount = 3;
 constexpr Duration kFirstRetryDelay = 200ms;
 constexpr Duration kMaxRetryDelay = 3200ms;
 constexpr uint64_t kMaxDocumentBytes = 4 * kMiB;
+constexpr size_t kMaxPageKeyCount = 1000;
 constexpr size_t kMaxListingPageCount = 10'000;
 
 // Returns whether a response is the success that its request expects.
@@ -102,13 +103,22 @@ class S3ObjectStore final : public ObjectStore {
   }
   Result<std::vector<ObjectInfo>> list_tree(const std::string& prefix) override { return list_pages(prefix, ""); }
 
+  Result<std::vector<ObjectInfo>> list_range(const std::string& prefix, const std::string& start_after,
+                                             size_t max_count) override {
+    return list_pages(prefix, "", start_after, max_count);
+  }
+
  private:
-  Result<std::vector<ObjectInfo>> list_pages(const std::string& prefix, std::string_view delimiter_parameter) {
+  Result<std::vector<ObjectInfo>> list_pages(const std::string& prefix, std::string_view delimiter_parameter,
+                                             const std::string& start_after = {}, size_t max_count = SIZE_MAX) {
+    // The signature needs the parameters in alphabetical order.
+    const std::string count_parameter = max_count < kMaxPageKeyCount ? fmt::format("max-keys={}&", max_count) : "";
+    const std::string start_parameter = start_after.empty() ? "" : "&start-after=" + encode_query_value(start_after);
     std::vector<ObjectInfo> objects;
     std::string token_parameter;
     for (size_t page_index = 0; page_index < kMaxListingPageCount; ++page_index) {
-      const std::string query =
-          fmt::format("{}{}list-type=2&prefix={}", token_parameter, delimiter_parameter, encode_query_value(prefix));
+      const std::string query = fmt::format("{}{}list-type=2&{}prefix={}{}", token_parameter, delimiter_parameter,
+                                            count_parameter, encode_query_value(prefix), start_parameter);
       std::optional<ListingPage> page;
       const Result<void> result =
           execute_request({.method = "GET", .path = bucket_path_, .query = query}, 0, [&page](HttpResponse& response) {
@@ -117,7 +127,8 @@ class S3ObjectStore final : public ObjectStore {
           });
       if (!result) return Error{ErrorCode::kUnavailable, result.error().message};
       objects.insert(objects.end(), page->objects.begin(), page->objects.end());
-      if (page->continuation_token.empty()) return objects;
+      if (objects.size() >= max_count) objects.resize(max_count);
+      if (objects.size() == max_count || page->continuation_token.empty()) return objects;
       token_parameter = fmt::format("continuation-token={}&", encode_query_value(page->continuation_token));
     }
     return make_error(ErrorCode::kUnavailable, "listing of prefix={} exceeds {} pages", prefix, kMaxListingPageCount);

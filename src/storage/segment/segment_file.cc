@@ -5,6 +5,7 @@
 
 #include "core/bytes.h"
 #include "core/hash.h"
+#include "core/logging.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -46,6 +47,17 @@ void SegmentFileDraft::add_manifest(const Manifest& manifest) {
 void SegmentFileDraft::finish_content() {
   table.content_size_bytes = content.size();
   table.content_checksum = compute_hash64(content);
+}
+
+void inherit_source_state(Extent& copy, std::span<const Extent> sources) {
+  STORYLOG_CHECK(copy.start == sources.front().start && copy.end == sources.back().end,
+                 "the copy has the range [{}, {}), unlike its sources", copy.start, copy.end);
+  copy.is_lost = sources.front().is_lost;
+  for (const Extent& source : sources) {
+    STORYLOG_CHECK(source.is_lost == copy.is_lost, "only some sources from {} on are lost", copy.start);
+    copy.last_loss_at = std::max(copy.last_loss_at, source.last_loss_at);
+    copy.ids_expired_through = std::max(copy.ids_expired_through, source.ids_expired_through);
+  }
 }
 
 std::set<StoryId> list_stories(std::span<const SegmentFileEntry> entries) {

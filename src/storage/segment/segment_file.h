@@ -62,6 +62,10 @@ struct SegmentFileDraft {
   void finish_content();
 };
 
+// Gives `copy` the loss and the highest id floor of its `sources`. Requires that they have its range, and that all or
+// none of them are lost.
+void inherit_source_state(Extent& copy, std::span<const Extent> sources);
+
 std::set<StoryId> list_stories(std::span<const SegmentFileEntry> entries);
 
 // Raises the times in `expiries` to those of table.id_expiries.

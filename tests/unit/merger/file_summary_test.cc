@@ -76,7 +76,7 @@ TEST_F(FileSummaryTest, KeepsThePagesOfAnObjectThatWasRestoredWithoutItsExpiredP
   const std::string last_page = original_.content.substr(last_range.offset);
   write_summary(true);
   ASSERT_TRUE(store_.delete_object(rewritten_.key));
-  ASSERT_TRUE(restore_manifest_object(store_, kFile));
+  ASSERT_TRUE(restore_manifest_object(store_, {.file = kFile}));
   const ArchiveObject restored = list_archive_directory(store_, kFile.value)->at(0);
 
   ASSERT_TRUE(store_.delete_object(make_summary_key(kFile)));

@@ -47,6 +47,23 @@ TEST_P(ObjectStoreContract, ListsDirectChildrenAndDeletesIdempotently) {
   EXPECT_THAT(*store_->list_objects("absent/"), IsEmpty());
 }
 
+TEST_P(ObjectStoreContract, ListsEveryRangeInKeyOrder) {
+  const std::vector<std::string> keys = {"a/1", "a/b-1/2", "a/b.3", "a/b/4", "a/b/c/5", "a/b/c/6", "a/b0", "a/c/7"};
+  for (const std::string& key : keys) ASSERT_TRUE(store_->put_object(key, key));
+  ASSERT_TRUE(store_->put_object("ab/8", ""));
+  for (const char* start_after : {"", "a/1", "a/b", "a/b.3", "a/b/", "a/b/c/5", "a/b/d", "a/c/7", "b"}) {
+    for (const size_t max_count : {1, 2, 3, 1000}) {
+      std::vector<std::string> expected_keys(std::ranges::upper_bound(keys, start_after), keys.end());
+      expected_keys.resize(std::min(expected_keys.size(), max_count));
+      const Result<std::vector<ObjectInfo>> objects = store_->list_range("a/", start_after, max_count);
+      ASSERT_TRUE(objects) << objects.error().message;
+      std::vector<std::string> listed_keys;
+      std::ranges::transform(*objects, std::back_inserter(listed_keys), &ObjectInfo::key);
+      EXPECT_EQ(listed_keys, expected_keys) << "start_after=" << start_after << " max_count=" << max_count;
+    }
+  }
+}
+
 TEST_P(ObjectStoreContract, RejectsInvalidKeysAndOtherClusters) {
   for (const char* key : {"", "../x", "/x", "a//x", "a/", "a b"}) {
     EXPECT_THAT(store_->put_object(key, "x"), FailsWith(kInvalidArgument, "key="));

@@ -542,7 +542,7 @@ TEST_F(BackupRestoreTest, RepetitionSucceedsOnlyUntilTheArchiveChanges) {
   EXPECT_THAT(try_restore(newer_), FailsWith(ErrorCode::kInvalidArgument, "not empty"));
   // A restore that was interrupted just before its end leaves this marker beside the cluster's.
   write_destination_file(LocationOwner::make_unfinished_restore(5).make_marker_key(0, 1), "marker");
-  write_destination_file(make_archive_key({77}), "written by the restored cluster");
+  write_destination_file(make_archive_key(SegmentFileId{77}), "written by the restored cluster");
   const Objects expected_objects = read_destination();
   EXPECT_THAT(try_restore(older_), FailsWith(ErrorCode::kInvalidArgument, "not empty"));
   EXPECT_EQ(read_destination(), expected_objects);
@@ -580,7 +580,7 @@ TEST_F(BackupRestoreTest, ArchiveOfANewDeploymentIsReplacedOnRequest) {
 }
 
 TEST_F(BackupRestoreTest, ObjectsWithoutAMarkerAreNotTakenForAnEmptyArchive) {
-  write_destination_file(make_archive_key({77}), "content");
+  write_destination_file(make_archive_key(SegmentFileId{77}), "content");
   EXPECT_THAT(try_restore(older_), FailsWith(ErrorCode::kInvalidArgument, "not empty"));
 }
 
