@@ -31,6 +31,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [cluster-clock](cluster-clock.md): A shared clock that one wrong host cannot move
 - [narrow-window](narrow-window.md): Why keeper stamps need no acceptance window
+- [occurred-at](occurred-at.md): The time at which an event happened, in two bytes
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 

@@ -393,6 +393,9 @@ components:
         run_id: *optional_string
         operation_id: *optional_string
         timestamp: {type: [string, integer, "null"], description: Assigned by the keeper if absent.}
+        occurred_at:
+          type: [string, integer, "null"]
+          description: When the event happened; by default, when the server reads it. It affects no order, verdict or duplicate check.
         story: {type: string, description: Must match the path.}
     Acknowledgement:
       type: object
@@ -405,13 +408,14 @@ components:
       oneOf: [{$ref: "#/components/schemas/Acknowledgement"}, {$ref: "#/components/schemas/Error"}]
     Event:
       type: object
-      required: [timestamp, story, operation_id, kind, run_id]
+      required: [timestamp, story, operation_id, kind, run_id, occurred_at]
       properties:
         timestamp: *timestamp
         story: {type: string}
         operation_id: {type: string}
         kind: *optional_string
         run_id: *optional_string
+        occurred_at: {type: [string, "null"], format: date-time, description: "Null in the events of claims, and of releases before 0.5.0."}
         payload: {type: string}
         payload_base64: {type: string, contentEncoding: base64, description: Replaces a payload that is not UTF-8.}
         provisional: {const: true}

@@ -77,6 +77,7 @@ struct FailedEvent {
   std::string run_id;
   std::optional<Timestamp> timestamp;
   std::optional<Timestamp> id_horizon;  // Set if an attempt may have stored the event. See NewEvent.
+  std::optional<Timestamp> occurred_at;
 };
 
 // The code is kOutcomeUnknown if that of any event is, and otherwise that of the first event.

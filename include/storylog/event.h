@@ -27,6 +27,9 @@ struct NewEvent {
   // For a retry: no earlier call has stored the event below this time. If the story has dropped ids above it, the
   // append fails with kExpired unless it is a duplicate. If absent, it follows from a generated `operation_id`.
   std::optional<Timestamp> id_horizon;
+  // When the event happened. It affects no order, verdict or duplicate check. If absent, it is the time of the append
+  // call on the host's clock, rounded down to a microsecond.
+  std::optional<Timestamp> occurred_at;
 };
 
 // Confirms that an event is fsynced on two machines.

@@ -60,6 +60,7 @@ struct Event {
   std::string_view run_id;
   std::string_view payload;
   bool provisional = false;  // At or above the verdict's complete_through, so other events may still precede it.
+  std::optional<Timestamp> occurred_at;  // See NewEvent. Absent in the events of claims, and of releases before 0.5.0.
 };
 
 // Returns a cursor that resumes directly after a final event.

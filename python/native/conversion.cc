@@ -39,9 +39,10 @@ py::list convert_events(const EventBatch& batch) {
   TextCache run_id;
   py::list objects;
   for (const Event& event : batch.events) {
-    const py::tuple arguments = py::make_tuple(py::make_tuple(
-        get_nanoseconds(event.timestamp), story.convert_text(event.story), event.operation_id,
-        kind.convert_text(event.kind), run_id.convert_text(event.run_id), py::bytes(event.payload), event.provisional));
+    const py::tuple arguments = py::make_tuple(
+        py::make_tuple(get_nanoseconds(event.timestamp), story.convert_text(event.story), event.operation_id,
+                       kind.convert_text(event.kind), run_id.convert_text(event.run_id), py::bytes(event.payload),
+                       event.provisional, convert_optional_timestamp(event.occurred_at)));
     // Event is a named tuple, so this skips its constructor, which is interpreted.
     PyObject* object =
         PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(event_class.ptr()), arguments.ptr(), nullptr);
@@ -104,7 +105,8 @@ py::object convert_error(const WriterError& error) {
   for (const FailedEvent& event : error.failed_events) {
     events.append(event_class(convert_error(event.error), py::bytes(event.payload), convert_optional_text(event.kind),
                               convert_optional_text(event.run_id), convert_optional_timestamp(event.timestamp),
-                              convert_optional_timestamp(event.id_horizon)));
+                              convert_optional_timestamp(event.id_horizon),
+                              convert_optional_timestamp(event.occurred_at)));
   }
   py::object exception = convert_error(static_cast<const Error&>(error));
   exception.attr("failed_events") = events;

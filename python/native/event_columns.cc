@@ -56,6 +56,14 @@ py::list make_timestamp_column(const std::vector<Event>& events) {
   return buffers;
 }
 
+py::list make_occurred_at_column(const std::vector<Event>& events) {
+  py::list buffers;
+  add_bitmap(buffers, events, [](const Event& event) { return event.occurred_at.has_value(); });
+  std::ranges::transform(events, add_buffer<int64_t>(buffers, events.size()).begin(),
+                         [](const Event& event) { return get_nanoseconds(event.occurred_at.value_or(Timestamp())); });
+  return buffers;
+}
+
 py::list make_text_column(const std::vector<Event>& events, std::string_view Event::*field) {
   py::list buffers;
   add_bitmap(buffers, events, [&](const Event& event) { return field == &Event::payload || !(event.*field).empty(); });
@@ -84,6 +92,8 @@ py::tuple read_columns(const Reader& reader) {
   columns.append(make_timestamp_column(chunk.events));
   for (const auto field : kTextFields) columns.append(make_text_column(chunk.events, field));
   columns.append(make_provisional_column(chunk.events));
+  columns.append(make_timestamp_column(chunk.events));
+  columns.append(make_occurred_at_column(chunk.events));
   return py::make_tuple(chunk.events.size(), columns, chunk.verdict ? convert_value(*chunk.verdict) : py::none());
 }
 

@@ -14,6 +14,10 @@ Timestamp get_timestamp(const py::object& object, const char* name) {
   return make_timestamp(object.attr(name).cast<int64_t>());
 }
 
+std::optional<Timestamp> get_optional_timestamp(const py::object& object, const char* name) {
+  return object.attr(name).is_none() ? std::nullopt : std::optional(get_timestamp(object, name));
+}
+
 // The result views a field of `event`, which is an immutable tuple.
 std::string_view get_text(const py::object& event, const char* name) {
   const py::object value = event.attr(name);
@@ -42,7 +46,7 @@ std::string format_event_json(const py::object& event) {
   std::string text;
   append_event_json(text, {get_timestamp(event, "timestamp"), get_text(event, "story"), get_text(event, "operation_id"),
                            get_text(event, "kind"), get_text(event, "run_id"), get_text(event, "payload"),
-                           event.attr("provisional").cast<bool>()});
+                           event.attr("provisional").cast<bool>(), get_optional_timestamp(event, "occurred_at")});
   return text;
 }
 
@@ -58,8 +62,7 @@ std::vector<LostRange> get_lost_ranges(const py::object& object) {
 std::string format_verdict_json(const py::object& verdict) {
   return serialize_json(encode_verdict(
       {verdict.attr("complete").cast<bool>(), get_timestamp(verdict, "start"), get_timestamp(verdict, "end"),
-       get_timestamp(verdict, "complete_through"),
-       verdict.attr("closes_at").is_none() ? std::nullopt : std::optional(get_timestamp(verdict, "closes_at")),
+       get_timestamp(verdict, "complete_through"), get_optional_timestamp(verdict, "closes_at"),
        verdict.attr("overdue_keepers").cast<std::vector<std::string>>(),
        verdict.attr("skipped_stories").cast<std::vector<std::string>>(), get_lost_ranges(verdict)}));
 }

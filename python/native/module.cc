@@ -15,8 +15,8 @@ namespace {
 
 using OptionalText = std::optional<std::string_view>;
 using TextList = std::vector<std::string>;
-// The payload, kind, run id, operation id and timestamp.
-using EventFields = std::tuple<std::string_view, py::handle, py::handle, py::handle, OptionalText>;
+// The payload, kind, run id, operation id, timestamp and occurred_at.
+using EventFields = std::tuple<std::string_view, py::handle, py::handle, py::handle, OptionalText, OptionalText>;
 
 // The TypeError of pybind11's own conversion would name no parameter, and quote the whole payload.
 std::string_view view_text_argument(const char* parameter, py::handle value) {
@@ -30,12 +30,13 @@ std::string_view view_text_argument(const char* parameter, py::handle value) {
 }
 
 NewEvent make_event(const EventFields& fields) {
-  const auto& [payload, kind, run_id, operation_id, timestamp] = fields;
+  const auto& [payload, kind, run_id, operation_id, timestamp, occurred_at] = fields;
   NewEvent event{payload};
   if (!kind.is_none()) event.kind = view_text_argument("kind", kind);
   if (!run_id.is_none()) event.run_id = view_text_argument("run_id", run_id);
   if (!operation_id.is_none()) event.operation_id = view_text_argument("operation_id", operation_id);
   if (timestamp) event.timestamp = get_value_or_raise(parse_timestamp(*timestamp));
+  if (occurred_at) event.occurred_at = get_value_or_raise(parse_timestamp(*occurred_at));
   return event;
 }
 
@@ -89,6 +90,7 @@ void resend_events(const Writer& writer, const std::vector<FailureFields>& failu
                       std::string(event.kind),
                       std::string(event.run_id),
                       event.timestamp});
+    events.back().occurred_at = event.occurred_at;
     if (id_horizon_ns) events.back().id_horizon = Timestamp(Duration(*id_horizon_ns));
   }
   raise_on_error(writer.resend(events));

@@ -19,7 +19,7 @@ from .results import LostRange, Verdict
 
 _CHUNK_BYTES = 16 << 20
 _READ_OPTIONS = pyarrow.json.ReadOptions(block_size=8 << 20)  # A block must hold the longest line, about 6 MiB.
-_TEXT_FIELDS = ["timestamp", "story", "operation_id", "kind", "run_id", "payload", "payload_base64"]
+_TEXT_FIELDS = ["timestamp", "story", "operation_id", "kind", "run_id", "payload", "payload_base64", "occurred_at"]
 _PARSE_OPTIONS = pyarrow.json.ParseOptions(
     explicit_schema=pyarrow.schema(dict.fromkeys(_TEXT_FIELDS, pyarrow.string()) | {"provisional": pyarrow.bool_()})
 )
@@ -99,7 +99,7 @@ class ArchiveSource:
 
 def _parse_events(lines: memoryview) -> list[Any]:
     table = pyarrow.json.read_json(pyarrow.BufferReader(lines), _READ_OPTIONS, _PARSE_OPTIONS)
-    timestamps, *text_columns, payloads, encoded_payloads, provisional = (
+    timestamps, *text_columns, payloads, encoded_payloads, occurred_at, provisional = (
         column.combine_chunks() for column in table.columns
     )
     timestamps = timestamps.cast(pyarrow.timestamp("ns", "UTC"))
@@ -107,7 +107,8 @@ def _parse_events(lines: memoryview) -> list[Any]:
     if payloads.null_count > 0:
         decoded = [None if text is None else base64.b64decode(text) for text in encoded_payloads.to_pylist()]
         payloads = pyarrow.compute.coalesce(payloads, pyarrow.array(decoded, pyarrow.binary()))
-    return [timestamps, *text_columns, payloads, provisional.fill_null(False), timestamps.cast(pyarrow.int64())]
+    time_columns = [timestamps.cast(pyarrow.int64()), occurred_at.cast(timestamps.type)]
+    return [timestamps, *text_columns, payloads, provisional.fill_null(False), *time_columns]
 
 
 def _decode_lost_ranges(fields: dict[str, Any]) -> list[LostRange]:

@@ -13,7 +13,7 @@ Time: TypeAlias = int | str | datetime
 """Integer nanoseconds, an aware datetime, RFC 3339 text or, for a read, "now" or "now-5m"."""
 Duration: TypeAlias = float | str | timedelta
 """Seconds, a timedelta, or text with a unit, such as "15ms"."""
-EventFields: TypeAlias = tuple[bytes, str | None, str | None, str | None, str | None]
+EventFields: TypeAlias = tuple[bytes, str | None, str | None, str | None, str | None, str | None]
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_WRITER_TIMEOUT_SECONDS = 120.0
@@ -57,8 +57,15 @@ def convert_text_list(values: str | Iterable[str] | None) -> list[str]:
 
 
 def convert_event(
-    payload: object, kind: str | None, run_id: str | None, operation_id: str | None, timestamp: Time | None
+    payload: object,
+    kind: str | None,
+    run_id: str | None,
+    operation_id: str | None,
+    timestamp: Time | None,
+    occurred_at: Time | None,
 ) -> EventFields:
     if not isinstance(payload, bytes):
         payload = encode_payload(payload)
-    return payload, kind, run_id, operation_id, None if timestamp is None else convert_time("timestamp", timestamp)
+    timestamp_text = None if timestamp is None else convert_time("timestamp", timestamp)
+    occurred_at_text = None if occurred_at is None else convert_time("occurred_at", occurred_at)
+    return payload, kind, run_id, operation_id, timestamp_text, occurred_at_text

@@ -49,7 +49,9 @@ def resend_events(writer: _native.Writer, failed_events: Iterable[FailedEvent]) 
     writer.resend(
         [
             (
-                convert_event(event.payload, event.kind, event.run_id, event.operation_id, event.timestamp),
+                convert_event(
+                    event.payload, event.kind, event.run_id, event.operation_id, event.timestamp, event.occurred_at
+                ),
                 str(event.error),
                 isinstance(event.error, OutcomeUnknownError),
                 event.id_horizon,

@@ -8,6 +8,7 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import sys
+import time
 from collections.abc import Awaitable, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -155,10 +156,14 @@ class Writer:
         run_id: str | None = None,
         operation_id: str | None = None,
         timestamp: Time | None = None,
+        occurred_at: Time | None = None,
     ) -> AppendFuture:
         """Buffer an event, first waiting while the buffer is full. Raise instead if earlier events have failed."""
-        event = convert_event(payload, kind, run_id, operation_id, timestamp)
-        if self._waiter_count or not self._writer.has_capacity():
+        must_wait = self._waiter_count or not self._writer.has_capacity()
+        if must_wait and occurred_at is None:
+            occurred_at = time.time_ns() // 1000 * 1000  # The native writer would read the clock after the wait.
+        event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
+        if must_wait:
             await self._wait_for_capacity()
         return AppendFuture(self._dispatcher, self._writer.append(event))
 
@@ -229,10 +234,11 @@ class Story(EventSource, StoryClaims):
         run_id: str | None = None,
         operation_id: str | None = None,
         timestamp: Time | None = None,
+        occurred_at: Time | None = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> Acknowledgement:
         """Store an event exactly once, and return once it is durable. Concurrent appends share requests."""
-        event = convert_event(payload, kind, run_id, operation_id, timestamp)
+        event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
         result: Awaitable[Acknowledgement] = self._dispatcher.start_operation(
             self._story.start_append, event, convert_duration("timeout", timeout)
         )

@@ -137,7 +137,7 @@ class Claim(BaseClaim["StoryClaims"]):
 
 
 def _convert_payload(payload: object) -> bytes | None:
-    return None if payload is None else convert_event(payload, None, None, None, None)[0]
+    return None if payload is None else convert_event(payload, None, None, None, None, None)[0]
 
 
 def convert_claim(

@@ -115,13 +115,14 @@ class Writer:
         run_id: str | None = None,
         operation_id: str | None = None,
         timestamp: Time | None = None,
+        occurred_at: Time | None = None,
     ) -> _native.AppendFuture:
         """Buffer an event, first blocking while the buffer is full. The arguments are those of `Story.append`.
 
         If earlier events have failed, raise an error that has them as `failed_events`, and do not buffer this one.
         With a spool, only `flush` raises for earlier events.
         """
-        return self._writer.append(convert_event(payload, kind, run_id, operation_id, timestamp))
+        return self._writer.append(convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at))
 
     def resend(self, failed_events: Iterable[FailedEvent]) -> None:
         """Buffer an error's `failed_events` again, with their operation ids. Call it before the next `append`."""
@@ -175,14 +176,16 @@ class Story(EventSource, StoryClaims):
         run_id: str | None = None,
         operation_id: str | None = None,
         timestamp: Time | None = None,
+        occurred_at: Time | None = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> Acknowledgement:
         """Store an event exactly once, retrying for up to `timeout`, and return once it is durable.
 
         A bytes-like `payload` is stored as it is, a str as UTF-8, and any other value as JSON.
         `operation_id` is generated if omitted, and `timestamp` is assigned by the keeper.
+        `occurred_at` is the time of this call by default, and affects no order, verdict or duplicate check.
         """
-        event = convert_event(payload, kind, run_id, operation_id, timestamp)
+        event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
         return self._story.append(event, convert_duration("timeout", timeout))
 
     def writer(

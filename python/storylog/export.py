@@ -61,12 +61,14 @@ SCHEMA = pyarrow.schema(
         # DuckDB, Spark and others cut the column `timestamp` to microseconds.
         pyarrow.field("timestamp_ns", pyarrow.int64(), nullable=False),
         pyarrow.field("payload_binary", pyarrow.binary()),
+        pyarrow.field("occurred_at", pyarrow.timestamp("ns", "UTC")),
     ]
 )
 VERDICT_KEY = b"storylog.verdict"
 """The metadata key of the verdict. Its value is the JSON object that `storylog replay` prints last."""
 _SOURCE_KEY = b"storylog.source"
 _PAYLOAD_INDEX = SCHEMA.get_field_index("payload")
+_INPUT_FIELDS = [field for field in SCHEMA if field.name != "payload_binary"]
 
 
 class ExportOptions(ReplayOptions, total=False):
@@ -128,8 +130,8 @@ def write_backup(client: Client, source: str, directory: str | os.PathLike[str],
             if metadata.get(_SOURCE_KEY) != source.encode():
                 raise InvalidArgumentError(f"{last_path} is not a backup of source={source!r}")
             # The last file is converted last, so an interrupted conversion continues in the next call.
-            if _has_binary_payloads(last_path):
-                for old_path in filter(_has_binary_payloads, paths):
+            if _has_old_schema(last_path):
+                for old_path in filter(_has_old_schema, paths):
                     _convert_backup_file(old_path)
             complete_through = json.loads(metadata[VERDICT_KEY])["complete_through"]
             start_ns = max(int(last_path.stem), _native.resolve_time(complete_through, 0))
@@ -177,16 +179,20 @@ def _lock_directory(directory: Path) -> Iterator[None]:
                 fcntl.flock(lock_file, fcntl.LOCK_UN)
 
 
-def _has_binary_payloads(path: Path) -> bool:
-    return "payload_binary" not in pyarrow.parquet.read_schema(path).names
+def _has_old_schema(path: Path) -> bool:
+    return "occurred_at" not in pyarrow.parquet.read_schema(path).names
 
 
 def _convert_backup_file(path: Path) -> None:
-    """Rewrite a file of version 0.2.0 with SCHEMA, so that its directory remains one table."""
+    """Rewrite a file of a release before 0.5.0 with SCHEMA, so that its directory remains one table."""
     with pyarrow.parquet.ParquetFile(path) as old_file, _open_parquet_writer(path) as writer:
         for index in range(old_file.num_row_groups):
             for batch in old_file.read_row_group(index).to_batches():
-                writer.write_batch(_make_batch(batch.columns))
+                columns = [*batch.columns, pyarrow.nulls(batch.num_rows, SCHEMA.field("occurred_at").type)]
+                if "payload_binary" in batch.schema.names:
+                    writer.write_batch(pyarrow.RecordBatch.from_arrays(columns, schema=SCHEMA))
+                else:
+                    writer.write_batch(_make_batch(columns))
         writer.add_key_value_metadata({key: old_file.metadata.metadata[key] for key in (_SOURCE_KEY, VERDICT_KEY)})
 
 
@@ -213,7 +219,7 @@ def _open_parquet_writer(path: Path) -> Iterator[pyarrow.parquet.ParquetWriter]:
             SCHEMA,
             compression="zstd",
             use_dictionary=["story", "kind", "run_id"],
-            write_statistics=["timestamp", "timestamp_ns", "story", "kind", "run_id"],
+            write_statistics=["timestamp", "timestamp_ns", "story", "kind", "run_id", "occurred_at"],
             store_schema=False,  # Readers would prefer the stored schema, which cannot have the verdict.
         ) as writer,
     ):
@@ -326,7 +332,7 @@ def _copy_batches(
 
 
 def _make_batch(columns: list[Any]) -> pyarrow.RecordBatch:
-    """Make a batch from the columns before `payload_binary`, of which `payload` has every payload as bytes."""
+    """Make a batch from the columns of _INPUT_FIELDS, of which `payload` has every payload as bytes."""
     payloads = columns[_PAYLOAD_INDEX]
     try:
         text, binary = payloads.cast(pyarrow.string()), pyarrow.nulls(len(payloads), pyarrow.binary())
@@ -334,7 +340,7 @@ def _make_batch(columns: list[Any]) -> pyarrow.RecordBatch:
         is_text = pyarrow.array(map(_native.is_valid_utf8, payloads.to_pylist()), pyarrow.bool_())
         text = pyarrow.compute.if_else(is_text, payloads, None).cast(pyarrow.string())
         binary = pyarrow.compute.if_else(is_text, None, payloads)
-    arrays = [*columns[:_PAYLOAD_INDEX], text, *columns[_PAYLOAD_INDEX + 1 :], binary]
+    arrays = [*columns[:_PAYLOAD_INDEX], text, *columns[_PAYLOAD_INDEX + 1 : -1], binary, columns[-1]]
     return pyarrow.RecordBatch.from_arrays(arrays, schema=SCHEMA)
 
 
@@ -345,7 +351,7 @@ def _read_columns(reader: _native.Reader) -> Generator[list[Any] | Verdict, None
         while verdict is None:
             row_count, columns, verdict = _native.read_columns(reader)
             arrays = []
-            for field, column in zip(SCHEMA, [*columns, columns[0]], strict=False):
+            for field, column in zip(_INPUT_FIELDS, columns, strict=True):
                 buffers = [None if content is None else pyarrow.py_buffer(content) for content in column]
                 column_type = pyarrow.binary() if field.name == "payload" else field.type
                 arrays.append(pyarrow.Array.from_buffers(column_type, row_count, buffers))

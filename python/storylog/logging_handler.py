@@ -47,8 +47,10 @@ class LoggingHandler(logging.Handler):
     def emit(self, record: logging.LogRecord) -> None:
         try:
             payload = encode_payload(self._make_payload(record))
-            if not self._try_append(payload):
-                self._try_append(payload)
+            # A QueueListener calls this method later than the program has logged the record.
+            occurred_at = round(record.created * 1e6) * 1000
+            if not self._try_append(payload, occurred_at):
+                self._try_append(payload, occurred_at)
         except Exception:
             self.handleError(record)
 
@@ -62,10 +64,10 @@ class LoggingHandler(logging.Handler):
         except StorylogError as error:
             _print_failure(error)
 
-    def _try_append(self, payload: bytes) -> bool:
+    def _try_append(self, payload: bytes, occurred_at: int) -> bool:
         """Return False if the writer reported the failures of earlier records, and so did not take `payload`."""
         try:
-            self._get_writer().append(payload, kind=self._kind, run_id=self._run_id)
+            self._get_writer().append(payload, kind=self._kind, run_id=self._run_id, occurred_at=occurred_at)
         except StorylogError as error:
             if not error.failed_events:
                 raise

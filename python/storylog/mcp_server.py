@@ -89,14 +89,17 @@ class _Tools:
         usage = {"story": source, "event_count": story.event_count, "stored_bytes": story.stored_bytes}
         return encode_json(usage | {"lost_ranges": story.lost_ranges} | encode_lost_ranges(story.lost_ranges or []))
 
-    async def append(self, story: str, payload: str, kind: str = "", run_id: str = "", operation_id: str = "") -> str:
+    async def append(
+        self, story: str, payload: str, kind: str = "", run_id: str = "", operation_id: str = "", occurred_at: str = ""
+    ) -> str:
         """Append one event durably to the story CHRONICLE/STORY, which is created if needed.
 
         A repeated `operation_id` stores nothing new. After OUTCOME_UNKNOWN, retry with the id in the error.
+        `occurred_at` is the RFC 3339 time at which the event happened, by default now. It affects no order.
         """
         with convert_errors():
             ack = await self._client.story(story).append(
-                payload, kind=kind, run_id=run_id, operation_id=operation_id or None
+                payload, kind=kind, run_id=run_id, operation_id=operation_id or None, occurred_at=occurred_at or None
             )
         return encode_json(vars(ack) | {"timestamp": format_timestamp(ack.timestamp)})
 

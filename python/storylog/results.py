@@ -32,6 +32,7 @@ class FailedEvent:
     timestamp: int | None
     id_horizon: int | None = None
     """Set if an attempt may have stored the event: the lowest timestamp that it can have. `resend` needs it."""
+    occurred_at: int | None = None
 
     @property
     def operation_id(self) -> str | None:
@@ -59,6 +60,8 @@ class Event(NamedTuple):
     payload: bytes
     provisional: bool
     """The event is at or above `complete_through`, so other events may still be stored before it."""
+    occurred_at: int | None = None
+    """When it happened, according to its writer. None in the events of claims, and of releases before 0.5.0."""
 
     @property
     def cursor(self) -> str | None:

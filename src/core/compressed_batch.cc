@@ -22,7 +22,7 @@ Result<std::string> interleave_records(RecordFrames contents, std::string_view f
       return make_error(ErrorCode::kDataLoss, "frame {} has too few records", frame_index);
     }
     std::string_view& content = contents[frame_index];
-    const size_t record_size = decode_event_record(content.data()).get_record_size();
+    const size_t record_size = decode_record_size(content.data());
     records.append(content.substr(0, record_size));
     content.remove_prefix(record_size);
   }

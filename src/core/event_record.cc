@@ -49,10 +49,11 @@ bool can_affect_claim(const EventView& event) {
 
 void append_event_record(std::string& records, const EventView& event) {
   records.append(view_bytes(get_nanoseconds(event.timestamp)));
-  records.append(view_bytes(static_cast<uint32_t>(event.payload.size())));
+  records.append(view_bytes(static_cast<uint32_t>(event.payload.size()) | (event.occurred_at ? kOccurredAtFlag : 0)));
   for (const std::string_view field : {event.operation_id, event.kind, event.run_id}) {
     records.push_back(static_cast<char>(field.size()));
   }
+  if (event.occurred_at) records.append(view_bytes(get_nanoseconds(*event.occurred_at)));
   records.append(event.operation_id).append(event.kind).append(event.run_id).append(event.payload);
 }
 
@@ -60,7 +61,7 @@ Result<size_t> count_event_records(std::string_view records) {
   size_t record_count = 0;
   for (; !records.empty(); ++record_count) {
     const size_t record_size =
-        records.size() < kEventHeaderBytes ? kEventHeaderBytes : decode_event_record(records.data()).get_record_size();
+        records.size() < kEventHeaderBytes ? kEventHeaderBytes : decode_record_size(records.data());
     if (record_size > records.size()) {
       return make_error(ErrorCode::kInvalidArgument, "event record {} needs {} bytes, but {} remain", record_count,
                         record_size, records.size());

@@ -1,12 +1,14 @@
 // The encoding of events in append requests, log entries and read pages: a concatenation of records.
 //
 //   int64 timestamp | uint32 payload size | uint8 operation id size | uint8 kind size | uint8 run id size
-//   operation id | kind | run id | payload
+//   optional int64 occurred_at | operation id | kind | run id | payload
 //
+// The highest bit of the payload size is set if the record has occurred_at.
 // The enclosing frame or file carries the format version and the checksum.
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -22,7 +24,8 @@ inline bool is_claim_kind(std::string_view kind) { return kind == kClaimKind || 
 // The id of each later event of a claim is this prefix, 32 hexadecimal digits, a slash and a number.
 constexpr std::string_view kClaimStepPrefix = "claim/";
 
-constexpr size_t kEventHeaderBytes = 15;
+constexpr size_t kEventHeaderBytes = 15;  // Without occurred_at.
+constexpr uint32_t kOccurredAtFlag = uint32_t{1} << 31;
 
 // The timestamp of a record in an append request that asks for a keeper stamp.
 constexpr Timestamp kUnstamped = Timestamp::min();
@@ -34,9 +37,11 @@ struct EventView {
   std::string_view kind;
   std::string_view run_id;
   std::string_view payload;
+  std::optional<Timestamp> occurred_at;
 
+  size_t get_header_size() const { return kEventHeaderBytes + (occurred_at ? sizeof(Timestamp) : 0); }
   size_t get_record_size() const {
-    return kEventHeaderBytes + operation_id.size() + kind.size() + run_id.size() + payload.size();
+    return get_header_size() + operation_id.size() + kind.size() + run_id.size() + payload.size();
   }
   bool operator==(const EventView&) const = default;
 };
@@ -53,25 +58,34 @@ void append_event_record(std::string& records, const EventView& event);
 // Returns the number of records, or kInvalidArgument if the last is truncated. Safe on untrusted input.
 Result<size_t> count_event_records(std::string_view records);
 
+// Requires that kEventHeaderBytes bytes are readable at `record`.
+inline size_t decode_record_size(const char* record) {
+  const auto size_field = load_value<uint32_t>(record + 8);
+  return kEventHeaderBytes + ((size_field & kOccurredAtFlag) != 0 ? sizeof(Timestamp) : 0) +
+         load_value<uint8_t>(record + 12) + load_value<uint8_t>(record + 13) + load_value<uint8_t>(record + 14) +
+         (size_field & ~kOccurredAtFlag);
+}
+
 // Requires that a whole record starts at `record`.
 inline EventView decode_event_record(const char* record) {
-  const std::string_view operation_id(record + kEventHeaderBytes, load_value<uint8_t>(record + 12));
-  const std::string_view kind(operation_id.end(), load_value<uint8_t>(record + 13));
-  const std::string_view run_id(kind.end(), load_value<uint8_t>(record + 14));
-  return {make_timestamp(load_value<int64_t>(record)),
-          operation_id,
-          kind,
-          run_id,
-          {run_id.end(), load_value<uint32_t>(record + 8)}};
+  const auto size_field = load_value<uint32_t>(record + 8);
+  EventView event{make_timestamp(load_value<int64_t>(record))};
+  if ((size_field & kOccurredAtFlag) != 0)
+    event.occurred_at = make_timestamp(load_value<int64_t>(record + kEventHeaderBytes));
+  event.operation_id = {record + event.get_header_size(), load_value<uint8_t>(record + 12)};
+  event.kind = {event.operation_id.end(), load_value<uint8_t>(record + 13)};
+  event.run_id = {event.kind.end(), load_value<uint8_t>(record + 14)};
+  event.payload = {event.run_id.end(), size_field & ~kOccurredAtFlag};
+  return event;
 }
 
 inline bool starts_with_event_record(std::string_view bytes) {
-  return bytes.size() >= kEventHeaderBytes && decode_event_record(bytes.data()).get_record_size() <= bytes.size();
+  return bytes.size() >= kEventHeaderBytes && decode_record_size(bytes.data()) <= bytes.size();
 }
 
 // Requires that `event` is the result of decode_event_record.
 inline std::string_view get_encoded_record(const EventView& event) {
-  return {event.operation_id.data() - kEventHeaderBytes, event.get_record_size()};
+  return {event.operation_id.data() - event.get_header_size(), event.get_record_size()};
 }
 
 // Iterates over records that count_event_records accepts: for (const EventView event : EventRecords(bytes)).
@@ -82,7 +96,7 @@ class EventRecords {
 
     EventView operator*() const { return decode_event_record(record); }
     Iterator& operator++() {
-      record += decode_event_record(record).get_record_size();
+      record += decode_record_size(record);
       return *this;
     }
     bool operator==(const Iterator&) const = default;
@@ -96,7 +110,8 @@ class EventRecords {
   std::string_view records_;
 };
 
-// Hashes kind, run id and payload, to distinguish a retry from a conflict. Stored on disk.
+// Hashes kind, run id and payload, to distinguish a retry from a conflict. Stored on disk. It excludes
+// occurred_at, which differs when a restarted process repeats an append.
 uint64_t compute_content_checksum(const EventView& event);
 
 // Checks the values of `filter` and that each list has at most 1,024 of them.

@@ -9,8 +9,8 @@ namespace storylog {
 namespace {
 
 // In the order of EventDecoder::FieldIndex.
-constexpr std::array<std::string_view, 7> kFieldNames = {"payload",      "payload_base64", "kind", "run_id",
-                                                         "operation_id", "timestamp",      "story"};
+constexpr std::array<std::string_view, 8> kFieldNames = {"payload",      "payload_base64", "kind",        "run_id",
+                                                         "operation_id", "timestamp",      "occurred_at", "story"};
 
 }  // namespace
 
@@ -25,16 +25,24 @@ Result<NewEvent> EventDecoder::decode_event(std::string_view text) {
   const Result<std::string_view> payload = decode_payload();
   if (!payload) return payload.error();
 
-  NewEvent event{.payload = *payload,
-                 .kind = find_value(kKind).value_or(""),
-                 .run_id = find_value(kRunId).value_or(""),
-                 .operation_id = find_value(kOperationId)};
-  if (const std::optional<std::string_view> timestamp_text = find_value(kTimestamp)) {
-    const Result<Timestamp> timestamp = parse_timestamp(*timestamp_text);
-    if (!timestamp) return timestamp.error();
-    event.timestamp = *timestamp;
-  }
-  return event;
+  const Result<std::optional<Timestamp>> timestamp = decode_time(kTimestamp);
+  if (!timestamp) return timestamp.error();
+  const Result<std::optional<Timestamp>> occurred_at = decode_time(kOccurredAt);
+  if (!occurred_at) return occurred_at.error();
+  return NewEvent{.payload = *payload,
+                  .kind = find_value(kKind).value_or(""),
+                  .run_id = find_value(kRunId).value_or(""),
+                  .operation_id = find_value(kOperationId),
+                  .timestamp = *timestamp,
+                  .occurred_at = *occurred_at};
+}
+
+Result<std::optional<Timestamp>> EventDecoder::decode_time(FieldIndex index) const {
+  const std::optional<std::string_view> text = find_value(index);
+  if (!text) return std::nullopt;
+  const Result<Timestamp> time = parse_timestamp(*text);
+  if (time) return *time;
+  return make_error(ErrorCode::kInvalidArgument, "field \"{}\": {}", kFieldNames.at(index), time.error().message);
 }
 
 Result<void> EventDecoder::store_member(const JsonMember& member) {
@@ -48,7 +56,7 @@ Result<void> EventDecoder::store_member(const JsonMember& member) {
     return make_error(ErrorCode::kInvalidArgument, "field \"{}\" appears twice", member.name);
   }
   field.is_null = index != kPayload && !member.is_string && member.text == "null";
-  if (!member.is_string && !field.is_null && index != kPayload && index != kTimestamp) {
+  if (!member.is_string && !field.is_null && index != kPayload && index != kTimestamp && index != kOccurredAt) {
     return make_error(ErrorCode::kInvalidArgument, "field \"{}\" must be a string", member.name);
   }
   field.text = member.text;

@@ -26,7 +26,17 @@ class EventDecoder {
   Result<NewEvent> decode_event(std::string_view text);
 
  private:
-  enum FieldIndex { kPayload, kPayloadBase64, kKind, kRunId, kOperationId, kTimestamp, kStory, kFieldCount };
+  enum FieldIndex {
+    kPayload,
+    kPayloadBase64,
+    kKind,
+    kRunId,
+    kOperationId,
+    kTimestamp,
+    kOccurredAt,
+    kStory,
+    kFieldCount
+  };
 
   struct Field {
     bool is_present = false;
@@ -37,6 +47,7 @@ class EventDecoder {
   Result<void> store_member(const JsonMember& member);
   std::optional<std::string_view> find_value(FieldIndex index) const;
   Result<std::string_view> decode_payload();
+  Result<std::optional<Timestamp>> decode_time(FieldIndex index) const;
 
   std::string story_path_;
   ObjectScanner scanner_{"payload"};

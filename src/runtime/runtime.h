@@ -72,7 +72,7 @@ class Runtime {
   virtual ~Runtime() = default;
 
   virtual MonotonicTime get_monotonic_time() = 0;
-  // The host's wall clock, which may be wrong and may step. Only the cluster clock's reference uses it.
+  // The host's wall clock, which may be wrong and may step. It serves the cluster clock's reference and occurred_at.
   virtual Timestamp get_wall_time() = 0;
   // Returns the total time for which the loop has not been sleeping.
   virtual Duration get_busy_time() = 0;

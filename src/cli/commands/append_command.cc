@@ -22,6 +22,7 @@ struct AppendArguments {
   std::string run_id;
   std::optional<std::string> operation_id;
   std::optional<std::string> timestamp;
+  std::optional<std::string> occurred_at;
   Duration timeout = kDefaultTimeout;
   bool is_unordered = false;
   std::optional<std::string> spool_directory;
@@ -31,7 +32,8 @@ struct AppendArguments {
   std::optional<uint64_t> generation;
 };
 
-// "now" asks for a keeper stamp. Other relative times refer to this host's clock.
+// "now" selects the default, which is a keeper stamp or the time of the append call. Other relative times refer to this
+// host's clock.
 Result<std::optional<Timestamp>> parse_event_timestamp(const std::optional<std::string>& text) {
   const Result<TimeBound> bound = parse_time_bound(text.value_or("now"));
   if (!bound) return bound.error();
@@ -65,8 +67,9 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (arguments.payload.has_value() == arguments.file.has_value()) {
     return output.report_usage_error("append needs either a payload or --file, but not both");
   }
-  if (arguments.file && (arguments.operation_id || arguments.timestamp)) {
-    return output.report_usage_error("with --file, set operation_id and timestamp in each line, not as options");
+  if (arguments.file && (arguments.operation_id || arguments.timestamp || arguments.occurred_at)) {
+    return output.report_usage_error(
+        "with --file, set operation_id, timestamp and occurred_at in each line, not as options");
   }
   std::optional<ClaimHolder> claim;
   if (arguments.claim_id && arguments.owner && arguments.generation) {
@@ -76,6 +79,8 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   }
   const Result<std::optional<Timestamp>> timestamp = parse_event_timestamp(arguments.timestamp);
   if (!timestamp) return output.report_usage_error("--timestamp: " + timestamp.error().message);
+  const Result<std::optional<Timestamp>> occurred_at = parse_event_timestamp(arguments.occurred_at);
+  if (!occurred_at) return output.report_usage_error("--occurred-at: " + occurred_at.error().message);
   if (const Result<void> valid = validate_story_path(arguments.story); !valid)
     return output.report_error(valid.error());
 
@@ -96,7 +101,12 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
     status =
         append_file({*arguments.file, arguments.story, arguments.kind, arguments.run_id, has_spool}, writer, output);
   } else {
-    const NewEvent event{*arguments.payload, arguments.kind, arguments.run_id, arguments.operation_id, *timestamp};
+    const NewEvent event{.payload = *arguments.payload,
+                         .kind = arguments.kind,
+                         .run_id = arguments.run_id,
+                         .operation_id = arguments.operation_id,
+                         .timestamp = *timestamp,
+                         .occurred_at = *occurred_at};
     const AppendResult result =
         has_spool || claim ? append_through_writer(writer, event) : story.append(event, arguments.timeout);
     status = write_append_result(result, std::nullopt, has_spool, output);
@@ -119,6 +129,7 @@ void declare_append_command(Command& root) {
   command.add_option("--operation-id", arguments.operation_id, "Makes a retry safe; generated if omitted");
   command.add_option("--timestamp", arguments.timestamp,
                      "A time inside the acceptance window, instead of a keeper stamp");
+  command.add_option("--occurred-at", arguments.occurred_at, "When the event happened (default: now)");
   command.add_option("--timeout", arguments.timeout, "How long to retry each event");
   command.add_flag("--unordered", arguments.is_unordered,
                    "With --file, let the events of one run be stored in any order");

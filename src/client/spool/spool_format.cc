@@ -217,6 +217,7 @@ void append_refusal_line(std::string& lines, std::string_view story_path, const 
   json::object object{
       {"story", story_path}, {"operation_id", event.operation_id}, {"kind", event.kind}, {"run_id", event.run_id}};
   if (event.timestamp != kUnstamped) object["timestamp"] = format_timestamp(event.timestamp);
+  if (event.occurred_at) object["occurred_at"] = format_timestamp(*event.occurred_at);
   if (is_valid_utf8(event.payload)) {
     object["payload"] = event.payload;
   } else {

@@ -27,7 +27,8 @@ FailedEvent make_failed_event(const EventView& event, AppendError error, Timesta
           std::string(event.kind),
           std::string(event.run_id),
           event.timestamp == kUnstamped ? std::nullopt : std::optional(event.timestamp),
-          retry_horizon == kNoIdHorizon ? std::nullopt : std::optional(retry_horizon)};
+          retry_horizon == kNoIdHorizon ? std::nullopt : std::optional(retry_horizon),
+          event.occurred_at};
 }
 
 AppendError make_refusal(const NewEvent& event, const Error& error) {

@@ -1,6 +1,7 @@
 #include "client/threaded/client_thread.h"
 #include "client/threaded/process_exit.h"
 #include "client/threaded/write_buffer.h"
+#include "client/write/append_outcome.h"
 #include "storylog/client.h"
 
 namespace storylog {
@@ -25,7 +26,8 @@ AppendResult Story::append(const NewEvent& event, Duration timeout) const {
       [&](AppendCallback callback) { append(event, timeout, std::move(callback)); });
 }
 
-void Story::append(const NewEvent& event, Duration timeout, AppendCallback callback) const {
+void Story::append(const NewEvent& new_event, Duration timeout, AppendCallback callback) const {
+  const NewEvent event = client::add_call_time(new_event, std::chrono::system_clock::now());
   client::install_exit_handler(client::AppendSource::kStory);
   const client::SignalDeferral deferral;
   if (buffer_->has_capacity()) return buffer_->add_direct_event(event, timeout, std::move(callback));

@@ -1,7 +1,7 @@
 #include "client/threaded/client_thread.h"
 #include "client/threaded/event_buffer.h"
 #include "client/threaded/process_exit.h"
-#include "client/write/append_batch.h"
+#include "client/write/append_outcome.h"
 #include "storylog/client.h"
 
 namespace storylog {
@@ -57,7 +57,8 @@ void AppendFuture::add_callback(AppendCallback callback) const {
 Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<EventBuffer> buffer)
     : thread_(std::move(thread)), buffer_(std::move(buffer)) {}
 
-Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
+Result<AppendFuture, WriterError> Writer::append(const NewEvent& new_event) const {
+  const NewEvent event = client::add_call_time(new_event, std::chrono::system_clock::now());
   install_signal_handlers_once(*thread_, *buffer_);
   if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
     return client::make_unbuffered_error(event, ready.error());
@@ -68,7 +69,8 @@ Result<AppendFuture, WriterError> Writer::append(const NewEvent& event) const {
   return AppendFuture(thread_, buffer_, std::move(completion));
 }
 
-void Writer::append(const NewEvent& event, AppendCallback callback) const {
+void Writer::append(const NewEvent& new_event, AppendCallback callback) const {
+  const NewEvent event = client::add_call_time(new_event, std::chrono::system_clock::now());
   install_signal_handlers_once(*thread_, *buffer_);
   if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
     return callback(client::make_refusal(event, ready.error()));
@@ -83,6 +85,7 @@ FlushResult Writer::resend(const std::vector<FailedEvent>& events) const {
   const client::SignalDeferral deferral;
   for (auto failed = events.begin(); failed != events.end(); ++failed) {
     NewEvent event{failed->payload, failed->kind, failed->run_id, std::nullopt, failed->timestamp};
+    event.occurred_at = failed->occurred_at;
     if (!failed->error.operation_id.empty()) event.operation_id = failed->error.operation_id;
     const auto completion = std::make_shared<Completion<AppendResult>>();
     const bool may_be_stored = failed->error.code == ErrorCode::kOutcomeUnknown;

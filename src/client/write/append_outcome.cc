@@ -76,6 +76,9 @@ Result<void> validate_append(const NewEvent& event, Duration timeout) {
   if (event.timestamp) {
     if (auto valid = validate_timestamp("timestamp", *event.timestamp); !valid) return valid;
   }
+  if (event.occurred_at) {
+    if (auto valid = validate_timestamp("occurred_at", *event.occurred_at); !valid) return valid;
+  }
   EventView view = make_event_view(event);
   if (!event.operation_id) view.operation_id = "~";  // Stands for the generated id, which is always valid.
   return validate_event(view);

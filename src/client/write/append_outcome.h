@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/write/append_batch.h"
+#include "core/time_validation.h"
 #include "schema/append_messages.h"
 
 namespace storylog::client {
@@ -32,8 +33,21 @@ Timestamp get_retry_horizon(const NewEvent& event);
 
 // The operation id is empty if it is to be generated.
 inline EventView make_event_view(const NewEvent& event) {
-  return {event.timestamp.value_or(kUnstamped), event.operation_id.value_or(""), event.kind, event.run_id,
-          event.payload};
+  return {event.timestamp.value_or(kUnstamped),
+          event.operation_id.value_or(""),
+          event.kind,
+          event.run_id,
+          event.payload,
+          event.occurred_at};
+}
+
+// Returns `event` with `call_time` as the default of occurred_at. Without its nanoseconds, which are noise, the time
+// takes 10 bits less in a segment.
+inline NewEvent add_call_time(NewEvent event, Timestamp call_time) {
+  // A clock that was never set reads 1970, which validate_append could take for a time in the wrong unit.
+  if (!event.occurred_at && validate_timestamp("occurred_at", call_time))
+    event.occurred_at = std::chrono::floor<std::chrono::microseconds>(call_time);
+  return event;
 }
 
 }  // namespace storylog::client

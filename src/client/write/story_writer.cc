@@ -66,7 +66,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   Duration get_timeout() const { return options_.timeout; }
   size_t get_pending_bytes() const { return pending_bytes_; }
 
-  void append_event(const NewEvent& event, Duration timeout, AppendCallback&& callback) {
+  void append_event(const NewEvent& new_event, Duration timeout, AppendCallback&& callback) {
+    const NewEvent event = client::add_call_time(new_event, runtime_.get_wall_time());
     const EventView view = client::make_event_view(event);
     const Result<void> valid = client::validate_append(event, timeout);
     if (valid) {

@@ -42,7 +42,7 @@ void PendingRangeReader::handle_batch(const EventBatch& batch) {
   std::vector<EventView>& events = content_.events;
   size_t size_bytes = 0;
   for (const Event& event : batch.events) {
-    events.push_back({event.timestamp, event.operation_id, event.kind, event.run_id, event.payload});
+    events.push_back({event.timestamp, event.operation_id, event.kind, event.run_id, event.payload, event.occurred_at});
     size_bytes += events.back().get_record_size() + sizeof(EventView);
   }
   content_.buffers.insert(content_.buffers.end(), batch.buffers.begin(), batch.buffers.end());

@@ -13,6 +13,25 @@ namespace storylog {
 namespace {
 
 enum class IdForm : uint8_t { kText = 0, kSameWriter = 1, kNewWriter = 2 };
+enum class OccurrenceForm : uint8_t { kAbsent = 0, kMicroseconds = 1, kNanoseconds = 2 };
+
+// Predicts occurred_at: an event is stamped about as long after it occurred as the previous one was. That also holds
+// for slow writers, and for events that have waited in a spool.
+class OccurrencePredictor {
+ public:
+  static uint64_t get_unit_ns(OccurrenceForm form) { return form == OccurrenceForm::kMicroseconds ? 1000 : 1; }
+
+  // The result is in units of `unit_ns`.
+  uint64_t predict_time(Timestamp timestamp, uint64_t unit_ns) const {
+    return (get_nanoseconds(timestamp) - delay_ns_) / unit_ns;
+  }
+  void add_event(Timestamp timestamp, uint64_t occurred_at_ns) {
+    delay_ns_ = get_nanoseconds(timestamp) - occurred_at_ns;
+  }
+
+ private:
+  uint64_t delay_ns_ = 0;  // Wraps, so it can be negative.
+};
 
 // Each value is encoded relative to the same field of the previous event.
 struct HeaderColumns {
@@ -25,9 +44,11 @@ struct HeaderColumns {
   std::string id_times;
   std::string id_writers;
   std::string id_counters;
+  std::string occurrence_forms;  // Empty in the blocks of releases before 0.5.0.
+  std::string occurrence_times;
 
   STORYLOG_FIELDS((1, timestamps), (2, payload_sizes), (3, kinds), (4, run_ids), (5, id_forms), (6, text_ids),
-                  (7, id_times), (8, id_writers), (9, id_counters))
+                  (7, id_times), (8, id_writers), (9, id_counters), (10, occurrence_forms), (11, occurrence_times))
 };
 
 class HeaderEncoder {
@@ -38,6 +59,7 @@ class HeaderEncoder {
     append_text(columns_.kinds, event.kind, previous_.kind);
     append_text(columns_.run_ids, event.run_id, previous_.run_id);
     append_varint(columns_.id_forms, static_cast<uint8_t>(add_operation_id(event)));
+    append_varint(columns_.occurrence_forms, static_cast<uint8_t>(add_occurred_at(event)));
     previous_ = event;
   }
 
@@ -58,7 +80,18 @@ class HeaderEncoder {
     return IdForm::kNewWriter;
   }
 
+  OccurrenceForm add_occurred_at(const EventView& event) {
+    if (!event.occurred_at) return OccurrenceForm::kAbsent;
+    const uint64_t time_ns = get_nanoseconds(*event.occurred_at);
+    const OccurrenceForm form = time_ns % 1000 == 0 ? OccurrenceForm::kMicroseconds : OccurrenceForm::kNanoseconds;
+    const uint64_t unit_ns = OccurrencePredictor::get_unit_ns(form);
+    append_difference(columns_.occurrence_times, time_ns / unit_ns, predictor_.predict_time(event.timestamp, unit_ns));
+    predictor_.add_event(event.timestamp, time_ns);
+    return form;
+  }
+
   HeaderColumns columns_;
+  OccurrencePredictor predictor_;
   EventView previous_;
   GeneratedId previous_id_;
 };
@@ -74,6 +107,7 @@ class HeaderDecoder {
     event_.kind = read_text(kinds_, event_.kind);
     event_.run_id = read_text(run_ids_, event_.run_id);
     event_.operation_id = read_operation_id();
+    event_.occurred_at = read_occurred_at();
     return event_;
   }
 
@@ -115,6 +149,17 @@ class HeaderDecoder {
     return store_text(format_generated_id(id_), {});
   }
 
+  std::optional<Timestamp> read_occurred_at() {
+    if (columns_.occurrence_forms.empty()) return std::nullopt;
+    const auto form = static_cast<OccurrenceForm>(occurrence_forms_.read_varint());
+    if (form == OccurrenceForm::kAbsent) return std::nullopt;
+    const uint64_t unit_ns = OccurrencePredictor::get_unit_ns(form);
+    const uint64_t time_ns =
+        occurrence_times_.read_difference(predictor_.predict_time(event_.timestamp, unit_ns)) * unit_ns;
+    predictor_.add_event(event_.timestamp, time_ns);
+    return make_timestamp(static_cast<int64_t>(time_ns));
+  }
+
   const HeaderColumns& columns_;
   ColumnReader timestamps_{columns_.timestamps};
   ColumnReader payload_sizes_{columns_.payload_sizes};
@@ -125,6 +170,9 @@ class HeaderDecoder {
   ColumnReader id_times_{columns_.id_times};
   ColumnReader id_writers_{columns_.id_writers};
   ColumnReader id_counters_{columns_.id_counters};
+  ColumnReader occurrence_forms_{columns_.occurrence_forms};
+  ColumnReader occurrence_times_{columns_.occurrence_times};
+  OccurrencePredictor predictor_;
   std::span<char> free_space_;
   size_t payload_bytes_ = 0;
   EventView event_;

@@ -18,7 +18,8 @@ def test_replay_returns_the_appended_event(story):
     ack = story.append({"score": 0.93}, kind="probe", run_id="run-42", operation_id="{run-42}/probe/7")
     result = story.replay(start=ack.timestamp, end="now")
     assert result.complete and result.closes_at is None and result.complete_through == result.end > ack.timestamp
-    assert result.events == [(ack.timestamp, story.path, ack.operation_id, "probe", "run-42", b'{"score":0.93}', False)]
+    fields = (ack.timestamp, story.path, ack.operation_id, "probe", "run-42", b'{"score":0.93}', False)
+    assert result.events == [(*fields, result.events[0].occurred_at)]
     assert result.events[0].json() == {"score": 0.93}
     assert pickle.loads(pickle.dumps(result)) == result
 

@@ -168,15 +168,20 @@ storylog.export.write_backup(storylog.connect(sys.argv[1]), sys.argv[2], sys.arg
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
 
 
-def test_backup_converts_the_files_of_version_0_2(client, story, tmp_path):
+@pytest.mark.parametrize("version", ["0.2", "0.4"])
+def test_backup_converts_the_files_of_earlier_versions(client, story, tmp_path, version):
     payloads = [b"text", b"\xff"]
     for payload in payloads:
         story.append(payload)
     export.write_backup(client, story.path, tmp_path)
     (path,) = tmp_path.glob("*.parquet")
-    table = pyarrow.parquet.read_table(path)
-    old_field = pyarrow.field("payload", pyarrow.binary(), nullable=False)
-    pyarrow.parquet.write_table(table.drop_columns("payload_binary").set_column(5, old_field, [payloads]), path)
+    old_table = pyarrow.parquet.read_table(path).drop_columns("occurred_at")
+    occurred_at_field = export.SCHEMA.field("occurred_at")
+    table = old_table.append_column(occurred_at_field, pyarrow.nulls(2, occurred_at_field.type))
+    if version == "0.2":
+        old_field = pyarrow.field("payload", pyarrow.binary(), nullable=False)
+        old_table = old_table.drop_columns("payload_binary").set_column(5, old_field, [payloads])
+    pyarrow.parquet.write_table(old_table, path)
 
     story.append("new")
     export.write_backup(client, story.path, tmp_path)

@@ -8,13 +8,15 @@ namespace {
 TEST(EventDecoderTest, DecodesEveryFieldAndForgetsThemAtTheNextEvent) {
   EventDecoder decoder("c/s");
   Result<NewEvent> event = decoder.decode_event(
-      R"( {"kind":"k", "run_id" : "r","operation_id":"\u00e9","story":"c/s","timestamp":1800000000000000001,"payload":"a\n\"b\""} )");
+      R"( {"kind":"k", "run_id" : "r","operation_id":"\u00e9","story":"c/s","timestamp":1800000000000000001,"occurred_at":"1970-01-01T00:00:00.000000007Z","payload":"a\n\"b\""} )");
   ASSERT_TRUE(event) << event.error().message;
-  EXPECT_THAT(*event, testing::FieldsAre("a\n\"b\"", "k", "r", "é", make_timestamp(1800000000000000001), std::nullopt));
+  EXPECT_THAT(*event, testing::FieldsAre("a\n\"b\"", "k", "r", "é", make_timestamp(1800000000000000001), std::nullopt,
+                                         make_timestamp(7)));
 
   event = decoder.decode_event(R"({"payload_base64":"/wA=","kind":null})");
   ASSERT_TRUE(event);
-  EXPECT_THAT(*event, testing::FieldsAre(std::string("\xff\0", 2), "", "", std::nullopt, std::nullopt, std::nullopt));
+  EXPECT_THAT(*event, testing::FieldsAre(std::string("\xff\0", 2), "", "", std::nullopt, std::nullopt, std::nullopt,
+                                         std::nullopt));
 }
 
 TEST(EventDecoderTest, KeepsTheSourceTextOfOtherPayloads) {

@@ -21,8 +21,8 @@ size_t move_first_event(InterleavedInput& input, EventBatch& batch) {
   const auto& page = input.buffer->get_first_page();
   if (std::exchange(input.retained_page, page.get()) != page.get()) batch.buffers.push_back(page);
   const EventView& event = input.buffer->get_first_event();
-  batch.events.push_back(
-      {event.timestamp, page->story_path, event.operation_id, event.kind, event.run_id, event.payload});
+  batch.events.push_back({event.timestamp, page->story_path, event.operation_id, event.kind, event.run_id,
+                          event.payload, /*provisional=*/false, event.occurred_at});
   const size_t size_bytes = event.get_record_size();
   input.buffer->pop_event();
   return size_bytes;

@@ -19,7 +19,7 @@ Event decode_held_event(std::string_view bytes, bool is_provisional) {
   return {event.timestamp,    bytes.substr(event.get_record_size()),
           event.operation_id, event.kind,
           event.run_id,       event.payload,
-          is_provisional};
+          is_provisional,     event.occurred_at};
 }
 
 }  // namespace
@@ -98,7 +98,8 @@ void EventSelector::hold_latest_events(const std::vector<Event>& events) {
 void EventSelector::replace_event(HeldEvent& held, const Event& event) {
   held_bytes_ -= held.bytes.size();
   held.bytes.clear();
-  append_event_record(held.bytes, {event.timestamp, event.operation_id, event.kind, event.run_id, event.payload});
+  append_event_record(
+      held.bytes, {event.timestamp, event.operation_id, event.kind, event.run_id, event.payload, event.occurred_at});
   held_bytes_ += held.bytes.append(event.story).size();
   held.is_provisional = event.provisional;
 }
