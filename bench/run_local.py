@@ -18,6 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from cpu_affinity import assign_cores
+from node_figures import format_node_figures, take_sample
 
 BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog"
 CHRONICLE = "bench"
@@ -50,6 +51,7 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[dict[str, int]]:
         try:
             status = run_storylog("local", "start", "--directory", directory, *options)
             os.environ["STORYLOG_ENDPOINT"] = status["endpoint"]
+            arguments.nodes = status["nodes"]
             os.environ["STORYLOG_HTTP_ENDPOINT"] = status["http_endpoint"]
             if arguments.secure:
                 os.environ["STORYLOG_CA_FILE"] = status["ca_file"]
@@ -81,6 +83,23 @@ def inject_fault(arguments: argparse.Namespace, pids: dict[str, int], bench: sub
         os.kill(pids[keeper], signal.SIGCONT)
 
 
+def print_node_figures(
+    arguments: argparse.Namespace, bench_arguments: list[str], processes: list[subprocess.Popen[bytes]]
+) -> None:
+    """Covers the second half of the measured time, except for its end."""
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    for option, default in (("--warmup", "2s"), ("--duration", "10s")):
+        parser.add_argument(option, default=default, type=lambda text: float(text.removesuffix("s")))
+    times = parser.parse_known_args(bench_arguments)[0]
+    samples = []
+    setup_seconds = SETUP_SECONDS if len(processes) > 1 else 0
+    for delay_seconds in (setup_seconds + times.warmup + times.duration / 2, times.duration / 2 - 0.5):
+        if wait_for_exit(processes[0], delay_seconds):
+            return
+        samples.append(take_sample(arguments.nodes, [process.pid for process in processes]))
+    print(json.dumps({"node_figures": format_node_figures(*samples)}), flush=True)
+
+
 def list_process_arguments(process_count: int, result_directory: str) -> list[list[str]]:
     if process_count == 1:
         return [[]]
@@ -103,6 +122,8 @@ def run_load(arguments: argparse.Namespace, bench_arguments: list[str], pids: di
         if arguments.pin:
             keeper_pids = [pid for name, pid in pids.items() if name.startswith("keeper")]
             assign_cores(dict.fromkeys(keeper_pids + [process.pid for process in processes], 1), pids.values())
+        if arguments.node_figures:
+            print_node_figures(arguments, bench_arguments, processes)
         for _ in range(arguments.fault_count if arguments.fault else 0):
             inject_fault(arguments, pids, processes[0])
         exit_status = max(abs(process.wait()) for process in processes)
@@ -135,6 +156,7 @@ def main() -> int:
     parser.add_argument("--fault-count", type=int, default=1, help="repeats the wait and the fault")
     parser.add_argument("--processes", type=int, default=1, help="benchmark processes; a client may hold 7 descriptors")
     parser.add_argument("--pin", action="store_true", help="reserve one core for each keeper and benchmark process")
+    parser.add_argument("--node-figures", action="store_true", help="print CPU use and keeper metrics; needs no TLS")
     parser.add_argument("--pause-seconds", type=float, default=30)
     parser.add_argument("--replay-tier", choices=TIER_SETTINGS, help="afterwards, replay that story from this tier")
     arguments, bench_arguments = parser.parse_known_args()

@@ -30,7 +30,10 @@ SCENARIOS = {
 COLUMNS = {
     "goodput_per_second": ("k/s", 1000),
     "ack_p99_us": ("ack", 1000),
+    "time_to_final_p50_us": ("p50", 1000),
     "time_to_final_p99_us": ("final", 1000),
+    "time_to_final_max_us": ("max", 1000),
+    "hot_time_to_final_p99_us": ("hot", 1000),
     "worst_p99_us": ("worst", 1000),
     "worst_freeze_us": ("freeze", 1000),
     "first_append_p99_us": ("first", 1000),
@@ -62,6 +65,16 @@ def format_figures(summary: dict[str, Any]) -> str:
     return " ".join(f"{label}={value:.{0 if value >= 10 else 1}f}" for label, value in columns if value)
 
 
+def print_details(records: list[dict[str, Any]]) -> None:
+    """Prints the output of --node-figures, and that of --timeline as the p99 time-to-final of each second."""
+    details = [record["node_figures"] for record in records if "node_figures" in record]
+    for key in ("time_to_final_p99_us", "hot_p99_us", "filtered_p99_us"):
+        if values := [f"{record[key] / 1000:.0f}" for record in records if "second" in record and key in record]:
+            details.append(f"{key.split('_')[0]}={','.join(values)}")
+    if details:
+        print("", *details, flush=True)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, epilog=f"Scenarios: {', '.join(SCENARIOS)}")
     parser.add_argument("scenarios", nargs="+")
@@ -70,6 +83,7 @@ def main() -> int:
         result = subprocess.run(build_command(scenario), stdout=subprocess.PIPE, text=True, check=False)
         last_line = (result.stdout.splitlines() or ["{}"])[-1]
         print(f"{scenario.split()[0]}: {format_figures(json.loads(last_line)) or last_line}", flush=True)
+        print_details([json.loads(line) for line in result.stdout.splitlines()])
         exit_status = exit_status or result.returncode
     return exit_status
 

@@ -408,14 +408,14 @@ components:
       oneOf: [{$ref: "#/components/schemas/Acknowledgement"}, {$ref: "#/components/schemas/Error"}]
     Event:
       type: object
-      required: [timestamp, story, operation_id, kind, run_id, occurred_at]
+      required: [timestamp, story, operation_id, kind, run_id]
       properties:
         timestamp: *timestamp
         story: {type: string}
         operation_id: {type: string}
         kind: *optional_string
         run_id: *optional_string
-        occurred_at: {type: [string, "null"], format: date-time, description: "Null in the events of claims, and of releases before 0.5.0."}
+        occurred_at: {type: string, format: date-time, description: "Absent in the events of claims, and of releases before 0.5.0."}
         payload: {type: string}
         payload_base64: {type: string, contentEncoding: base64, description: Replaces a payload that is not UTF-8.}
         provisional: {const: true}

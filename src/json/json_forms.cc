@@ -41,7 +41,7 @@ void append_event_json(std::string& output, const Event& event) {
   append_json_string(output += R"(,"operation_id":)", event.operation_id);
   append_optional_string(output += R"(,"kind":)", event.kind);
   append_optional_string(output += R"(,"run_id":)", event.run_id);
-  append_optional_string(output += R"(,"occurred_at":)", event.occurred_at ? format_timestamp(*event.occurred_at) : "");
+  if (event.occurred_at) append_json_string(output += R"(,"occurred_at":)", format_timestamp(*event.occurred_at));
   if (is_valid_utf8(event.payload)) {
     append_json_string(output += R"(,"payload":)", event.payload);
   } else {

@@ -11,7 +11,7 @@ TEST(JsonFormsTest, EncodesAProvisionalBinaryEvent) {
   std::string text;
   append_event_json(text, {make_timestamp(4), "c/s", "a\"b", "k", "", "\xff", true});
   EXPECT_EQ(text, R"({"timestamp":"1970-01-01T00:00:00.000000004Z","story":"c/s","operation_id":"a\"b",)"
-                  R"("kind":"k","run_id":null,"occurred_at":null,"payload_base64":"/w==","provisional":true})");
+                  R"("kind":"k","run_id":null,"payload_base64":"/w==","provisional":true})");
 }
 
 TEST(JsonFormsTest, PreservesEveryPayloadByte) {

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <random>
 
 #include "core/units.h"
@@ -46,7 +47,7 @@ TEST(OccurredAtTest, DefaultTimesTakeUnderFourBytes) {
       Timestamp time = kStart;
       for (size_t index = 0; index < kEventCount; ++index) {
         time += Duration(random() % (2 * mean_interval.count()));
-        const Timestamp stamp = is_spooled ? kStart + 1h + index * 1ns : time + Duration(random() % 20'000'000);
+        const Timestamp stamp = is_spooled ? kStart + 1h + Duration(index) : time + Duration(random() % 20'000'000);
         events.push_back({stamp, "id", "", "", "", std::chrono::floor<std::chrono::microseconds>(time)});
       }
       const size_t size_bytes = check_round_trip(events);
