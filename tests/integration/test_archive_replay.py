@@ -213,9 +213,11 @@ def test_exports_to_parquet(archive, tmp_path):
     table = pyarrow.parquet.read_table(tmp_path / "lab.parquet")
     assert table.schema == export.SCHEMA
     assert table["timestamp"].cast(pyarrow.int64()) == table["timestamp_ns"]
+    table = table.drop_columns("occurred_at").append_column("occurred_at", table["occurred_at"].cast("int64"))
     for row, event in zip(table.drop_columns("timestamp").to_pylist(), archive.events, strict=True):
         binary = None if "payload" in event else base64.b64decode(event["payload_base64"])
         assert storylog.format_timestamp(row.pop("timestamp_ns")) == event["timestamp"]
+        assert storylog.format_timestamp(row.pop("occurred_at")) == event["occurred_at"]
         expected_row = {name: event[name] for name in ("story", "operation_id", "kind", "run_id")}
         assert row == expected_row | {"payload": event.get("payload"), "payload_binary": binary, "provisional": False}
     assert export.read_table(source, kinds="absent").num_rows == 0

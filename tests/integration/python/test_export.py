@@ -46,6 +46,7 @@ def export_events(request, tmp_path):
         table.validate(full=True)
         assert table["timestamp_ns"] == table["timestamp"].cast(pyarrow.int64())
         table = table.set_column(0, "timestamp", table["timestamp_ns"]).drop_columns("timestamp_ns")
+        table = table.drop_columns("occurred_at").append_column("occurred_at", table["occurred_at"].cast("int64"))
         return [make_event(**row) for row in table.to_pylist()], json.loads(metadata[export.VERDICT_KEY])
 
     return export_events

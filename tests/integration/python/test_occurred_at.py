@@ -100,9 +100,7 @@ def test_every_tier_and_export_has_the_same_times(start_cluster):
         story.claim("job", owner="agent")
         times = list_times(story)
         assert len(times) == 301 and times[-1] is None and None not in times[:-1]
-        archive = export.ArchiveSource(
-            story.path, settings={"archive.directory": cluster.directory / "archive"}
-        )
+        archive = export.ArchiveSource(story.path, settings={"archive.directory": cluster.directory / "archive"})
         cluster.wait_for_watermark_above(story.path, "archived_through", storylog.format_timestamp(time.time_ns()))
         for source in (story, archive):
             assert export.read_table(source)["occurred_at"].cast("int64").to_pylist() == times
