@@ -20,10 +20,10 @@ The worst come first. Only rows 1 and 2 describe a change of behaviour; the othe
 | 8 | `check_checkpoint_count` and `DetectsOneExtraCheckpoint`, deleted | The simulation accepts any number of checkpoints and finish references, and exempts them from the check for equal payloads. One fixed scenario, `LoadStartsAtTheCheckpointOfAnIdleClaim`, counts checkpoints | Per story, allow one checkpoint for each event of a call, and one checkpoint or reference for each claim and full load |
 | 9 | `test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up` | It passes if the leader remembers the claim, and no other assertion requires a claim's refusal to name `story accept-loss` | Restart the leader first, and require the message as before |
 | 10 | `RefusesAndRepairsAHeaderWithAChangedByte` | It covers only the newest header. Released headers get one changed byte, in the story path | The same loop over the samples `spool_header` and `spool_header_2` |
-| 11 | `test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost` | The lost range may reach 7,210 s ahead instead of 5,400 s, although timestamps lead by only 10 s | Read 3,700 s ahead in the case with the long window, and 60 s ahead in the others |
-| 12 | `test_client_says_that_a_released_server_is_too_old` | Any `protocol_version=`, although `errors.md` says that the message names both versions | Require both numbers for each release |
+| 11 | `test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost` | The lost range may reach 7,210 s ahead instead of 5,400 s, although timestamps lead by only 10 s | **Restored.** Read 3,700 s ahead in the case with the long window, and 60 s ahead in the others |
+| 12 | `test_client_says_that_a_released_server_is_too_old` | Any `protocol_version=`, although `errors.md` says that the message names both versions | **Restored.** Require both numbers for each release |
 | 13 | `list_remaining_files` in `test_spool.py` | `*.done` files also after a writer has sent its own log, as in `test_a_writer_outlasts_its_timeout_and_its_buffer` and `test_a_sent_spool_is_closed_with_its_last_writer` | Require an empty directory in those two |
-| 14 | `test_deletion_does_not_wait_for_an_event_in_the_future` | The event is 9 s ahead instead of 1,800 s, and the test has no time limit of its own. `StoryLifecycleTest` keeps the long case | Require that the deletion returns before the event's timestamp |
+| 14 | `test_deletion_does_not_wait_for_an_event_in_the_future` | The event is 9 s ahead instead of 1,800 s, and the test has no time limit of its own. `StoryLifecycleTest` keeps the long case | **Restored.** Require that the deletion returns before the event's timestamp |
 | 15 | `TakeFailsAtItsTimeout` | The message need not name the `timeout` | Require both the timeout and the time at which the range closes |
 | 16 | `check_statuses` in `test_released_clusters.py` | Any later `expires_at` after an upgrade | Require at most the current time plus the lease |
 

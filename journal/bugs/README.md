@@ -286,7 +286,9 @@
 - [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md): A generated id from a clock that is ahead is stored again (open)
 - [keep-alive-misses-shorter-lease](keep-alive-misses-shorter-lease.md): `keep_alive` misses a shorter lease
 - [lease-runs-without-coordinators](lease-runs-without-coordinators.md): A lease runs for up to 3 s while all coordinators are down
-- [lost-object-counts-as-expired](lost-object-counts-as-expired.md): A lost archive object counts as expired (open)
+- [lost-object-counts-as-expired](lost-object-counts-as-expired.md): A lost archive object counted as expired
+- [paused-backup-deletion](paused-backup-deletion.md): A paused `backup delete` removed objects of a later backup
+- [latest-backup-and-replacement](latest-backup-and-replacement.md): `latest` ignored the cluster, and a damaged backup made an intact archive unusable
 - [release-by-command-reported-as-loss](release-by-command-reported-as-loss.md): `storylog run` reports its command's release as a lost lease
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded

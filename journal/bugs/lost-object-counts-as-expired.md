@@ -1,4 +1,4 @@
-# A lost archive object counts as expired (open)
+# A lost archive object counted as expired
 
 **Found by** an independent tester of expiry and backups, on 0.5.0.
 
@@ -32,9 +32,15 @@ lag, but a reader does not know the interval. By the same reasoning, a mirror th
 - A call of `load_mirror` before each deletion. It is exact, but reads all metadata once for each deleted object.
 - A comparison of `find_last_mirror_position` with the catalog's current revision. A busy story's catalog is almost always ahead of the mirror, so its objects would stay.
 
-**Lead.** Establish the invariant that an object is deleted or rewritten for retention only after the archive's mirror proves the expiry. `ArchiveCollector` can load the
-mirror once per pass, keep each story's `apply_retention` result, and treat an entry as expired only below it. `compute_collectable_through` then equals
-`compute_expired_through`, and the `wall_time` parameters that lead to it can go. Releases up to 0.4.0 did not wait for the mirror, so their images (`is_converted` is false)
-still need an allowance. The counterexample should become a test with that change.
+**Fix.** An object is deleted or replaced by its rewrite only after the archive's mirror has the evidence. `MirrorBarrier` reads etcd's revision after the catalog has
+proven the object obsolete, and polls one listing of `metadata/` until a snapshot and its continuations reach that revision. This is the third rejected option with a
+fixed target instead of a moving one. All waiting objects share the requests, and the pass continues meanwhile. Readers give a missing object no allowance, and read no clock.
+The same wait removes the false `DATA_LOSS` after a stalled mirror, and covers deleted stories and replaced objects.
 
-**Test.** `test_lost_object_of_a_stopped_cluster_does_not_count_as_expired[120]`.
+Archives of earlier releases get no allowance either. Those releases stored the cutoff in the story's record, an urgent key, before they deleted a file. An `rclone` copy
+that took its metadata before such a deletion and its objects afterwards now reports that range as lost, which is all that it can prove.
+
+**Cost.** A deletion waits for the mirror's deferred delay, up to 30 s. An archive that refuses even the mirror's small writes frees no space by itself. The barrier does not
+wait for a grace period, so an archive that loses the newest mirror object in a power loss can show a loss until a merger has rewritten the mirror.
+
+**Tests.** `test_lost_object_of_a_stopped_cluster_does_not_count_as_expired`, the counterexample `test_object_that_was_collected_just_before_a_stop_is_no_loss`, and `StalledMirror.*`.

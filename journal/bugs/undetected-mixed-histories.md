@@ -10,7 +10,9 @@
   which mixes are detected.
 - **A fix that was not built.** `check_single_history` already reads every object of the recovery, so let it also compare irreversible state: a deleted story id never becomes active again. That needs no new format,
   and covers the tester's case. Histories that differ only in their events need recorded ancestry, such as a random id that each upgrade adds to the metadata and that every later snapshot must have.
-- **Fix.** [A backup is a manifest](../backup-manifests.md), so a location never mixes histories. An old copy is restored only with `--unverified-history`.
+- **Fix.** [A backup is a manifest](../backup-manifests.md), so a location never mixes histories. An old copy is read only with `--unverified-history`.
+  At first only `recover --archive-only` asked for it. Now `archive replay`, `archive verify` and the recovery's owner do, so plain `recover` and `local recover` are covered too.
+  Accepting a copy whose mirror is one unbroken chain was rejected: its segments can be newer than its metadata, and so belong to another history.
 - **Tests.** `BackupTest.HistoriesBeforeAndAfterARollbackStaySeparateWhateverTheirRevisions` and `test_backups_before_and_after_a_rollback_of_all_disks_share_a_location`.
 - **A related bug.** A restored mixed location could [make live stories read as lost](abandoned-successor-hides-entries.md).
 

@@ -21,8 +21,8 @@ class ArchivePlanner {
       : store_(store), options_(options), paths_(std::move(paths)) {}
 
   Result<std::unique_ptr<ArchiveScan>> plan_scan(const EventSelection& selection, const std::optional<TimeBound>& end,
-                                                 Timestamp wall_time) {
-    if (auto loaded = load_stories(wall_time); !loaded) return loaded.error();
+                                                 Timestamp wall_time, bool accepts_unverified_history) {
+    if (auto loaded = load_stories(accepts_unverified_history); !loaded) return loaded.error();
     if (auto resolved = resolve_range(end, wall_time); !resolved) return resolved.error();
     scan_ = std::make_unique<ArchiveScan>(store_, start_, end_, ArchiveScan::kDefaultBufferedBytes, selection,
                                           options_.skip_lost);
@@ -42,8 +42,8 @@ class ArchivePlanner {
   }
 
  private:
-  Result<void> load_stories(Timestamp wall_time) {
-    Result<ArchiveContent> content = load_archive_content(store_, wall_time, {paths_.begin(), paths_.end()});
+  Result<void> load_stories(bool accepts_unverified_history) {
+    Result<ArchiveContent> content = load_archive_content(store_, {{paths_.begin(), paths_.end()}, {}, accepts_unverified_history});
     if (!content) return content.error();
     known_through_ = content->known_through;
     unknown_ranges_ = std::move(content->unknown_ranges);
@@ -303,7 +303,7 @@ class ArchivePlanner {
 
 Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, const std::vector<std::string>& sources,
                                                           const ReplayOptions& options,
-                                                          const std::optional<TimeBound>& end, Timestamp wall_time) {
+                                                          const std::optional<TimeBound>& end, Timestamp wall_time, bool accepts_unverified_history) {
   const ReadSpecification specification{
       .sources = sources,
       .start = options.start,
@@ -312,7 +312,7 @@ Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, co
       .selection = make_selection(options)};
   if (const Result<void> valid = validate_specification(specification); !valid) return valid.error();
   return ArchivePlanner(store, options, list_distinct_paths(sources))
-      .plan_scan(*specification.selection, end, wall_time);
+      .plan_scan(*specification.selection, end, wall_time, accepts_unverified_history);
 }
 
 }  // namespace storylog

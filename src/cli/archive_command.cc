@@ -30,6 +30,12 @@ void add_archive_options(Command& command, ArchiveArguments& arguments) {
                    "Allow plain http to a remote archive or backup of a cluster with TLS");
 }
 
+void add_unverified_history_flag(Command& command, bool& is_set) {
+  command.add_flag(
+      "--unverified-history", is_set,
+      "Accept an archive that a release before 0.5.0 wrote last, although a copy of one may mix two histories");
+}
+
 Result<ServerOptions> load_archive_options(const ArchiveArguments& arguments) {
   Result<ServerOptions> options =
       load_server_options(arguments.config_path, arguments.assignments, {.etcd = {.endpoints = {}}});
@@ -44,7 +50,7 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& argume
   if (!options) return options.error();
   if (!arguments.backup_name) return open_archive(*options, runtime);
   Result<std::unique_ptr<ObjectStore>> location = open_backup_location(*options, runtime);
-  Result<Backup> backup = location ? load_backup(**location, *arguments.backup_name) : location.error();
+  Result<Backup> backup = location ? load_backup(**location, *arguments.backup_name, find_configured_cluster(*options, runtime)) : location.error();
   if (!backup) return backup.error();
   return std::make_unique<BackupStore>(OpenBackup{std::move(*location), std::move(backup->objects)});
 }
@@ -64,6 +70,11 @@ Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& o
   if (members->empty())
     return Error{ErrorCode::kInvalidArgument, "set backup.directory or backup.s3.*, with --config or --set"};
   return create_partitioned_object_store(std::move(*members), LocationOwner::make_backups());
+}
+
+ClusterId find_configured_cluster(const ServerOptions& options, Runtime& runtime) {
+  const Result<ClusterId> cluster = find_archive_cluster(options.archive, runtime);
+  return cluster ? *cluster : ClusterId();
 }
 
 ExitStatus report_archive_error(const Error& error, Output& output) {

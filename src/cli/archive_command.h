@@ -18,12 +18,14 @@ struct ArchiveArguments {
   std::vector<std::string> assignments;
   bool is_insecure = false;
   std::optional<std::string> backup_name;  // Of the backup that replaces the archive.
+  bool accepts_unverified_history = false;
 };
 
 Command& add_archive_command(Command& root, const std::string& name, const std::string& description);
 
 // Adds --config, --set and --insecure.
 void add_archive_options(Command& command, ArchiveArguments& arguments);
+void add_unverified_history_flag(Command& command, bool& is_set);
 
 // In these functions, kInvalidArgument is a usage error. Unlike in a server, `etcd.endpoints` is empty unless it is
 // set.
@@ -33,6 +35,8 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& argume
 Result<std::unique_ptr<ObjectStore>> open_archive(const ServerOptions& options, Runtime& runtime);
 // Contacts no server.
 Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime);
+// Returns the cluster of the configured archive, or zero if that is unknown.
+ClusterId find_configured_cluster(const ServerOptions& options, Runtime& runtime);
 
 // Reports kInvalidArgument as a usage error.
 ExitStatus report_archive_error(const Error& error, Output& output);

@@ -149,7 +149,7 @@ Result<void> LocalCluster::stop_nodes() const {
   return supervisor_.stop_nodes(definition->nodes, kStopGracePeriod);
 }
 
-Result<void> LocalCluster::recover_metadata(bool keeps_tokens) const {
+Result<void> LocalCluster::recover_metadata(bool keeps_tokens, bool accepts_unverified_history) const {
   const Result<FileDescriptor> lock = acquire_lock(directory_, O_DIRECTORY, LOCK_EX);
   const Result<ClusterDefinition> definition = read_definition();
   if (!definition) return definition.error();
@@ -173,7 +173,7 @@ Result<void> LocalCluster::recover_metadata(bool keeps_tokens) const {
 
   bool has_started = false;
   const RecoveryRequest request{
-      .lost_nodes = {.keeps_tokens = keeps_tokens}, .idle_timeout = kRecoveryIdleTimeout, .on_started = [&] {
+      .lost_nodes = {.keeps_tokens = keeps_tokens, .accepts_unverified_history = accepts_unverified_history}, .idle_timeout = kRecoveryIdleTimeout, .on_started = [&] {
         has_started = true;
         return supervisor_.launch_nodes(*definition, servers);
       }};

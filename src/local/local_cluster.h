@@ -51,7 +51,7 @@ class LocalCluster {
   Result<void> restart_node(std::string_view name) const;
 
   // Rebuilds the empty etcd of a stopped cluster from the other directories, and leaves the cluster stopped.
-  Result<void> recover_metadata(bool keeps_tokens) const;
+  Result<void> recover_metadata(bool keeps_tokens, bool accepts_unverified_history) const;
 
   // Keeps the data.
   Result<void> stop_nodes() const;

@@ -2,6 +2,7 @@
 
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/file_replicator.h"
+#include "merger/files/mirror_barrier.h"
 #include "merger/files/segment_fetcher.h"
 #include "merger/files/upload_waiter.h"
 #include "merger/read/run_table_loader.h"
@@ -12,6 +13,7 @@ namespace storylog {
 struct Tiers : MergerContext {
   ObjectStore* const archive_store;  // Null if no archive is configured.
   Archive archive{runtime, metadata, archive_store, self.disk, options.archive_grace};
+  MirrorBarrier mirror_barrier{*this, archive};
   MergerDirectory directory{*this};
   LocalFileStore local_files{*this, directory};
   FileReplicator replicator{*this, directory, local_files, archive};

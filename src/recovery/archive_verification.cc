@@ -30,7 +30,6 @@ std::map<StoryId, const ArchivedStory*> index_stories(const std::vector<Archived
 struct UnreadableFile {
   std::string key;
   std::string cause;
-  bool is_listed = false;                 // Its original object exists, so retention has not deleted it.
   std::vector<SegmentFileEntry> entries;  // Empty if both its summary and its table are unreadable too.
 };
 
@@ -88,7 +87,7 @@ class Verifier {
   Result<void> add_catalogs(const ArchiveContent& content) {
     for (const ArchivedStory& story : content.stories) {
       const StoryId id = story.record.story.id;
-      verified_times_[id] += make_interval(Timestamp::min(), get_retained_start(story, /*has_object=*/true));
+      verified_times_[id] += make_interval(Timestamp::min(), get_retained_start(story));
       for (const Extent& extent : story.published_losses)
         verified_times_[id] += make_interval(extent.start, extent.end);
       for (const Extent& extent : story.catalog.extents) {
@@ -113,7 +112,7 @@ class Verifier {
       for (const auto& [id, extent, source_file] : file.entries) {
         const ArchivedStory* story = stories_by_id[id];
         // Only the newest story of each path is described, and the others were deleted.
-        if (story == nullptr ? !stories.empty() : !is_retained(*story, extent, file.is_listed)) continue;
+        if (story == nullptr ? !stories.empty() : !is_retained(*story, extent)) continue;
         const auto interval = make_interval(extent.start, extent.end);
         explained_times[id] += interval;
         if (boost::icl::contains(verified_times[id], interval)) continue;
@@ -132,13 +131,12 @@ class Verifier {
  private:
   using EntryKey = std::pair<SegmentFileId, uint64_t>;  // The file and the offset in it.
 
-  static bool is_retained(const ArchivedStory& story, const Extent& extent, bool has_object) {
-    return story.record.state < StoryState::kDeleting && extent.end > get_retained_start(story, has_object);
+  static bool is_retained(const ArchivedStory& story, const Extent& extent) {
+    return story.record.state < StoryState::kDeleting && extent.end > get_retained_start(story);
   }
 
-  static Timestamp get_retained_start(const ArchivedStory& story, bool has_object) {
-    return std::max({story.record.expired_through, story.catalog.expired_through,
-                     has_object ? Timestamp() : story.collectable_through});
+  static Timestamp get_retained_start(const ArchivedStory& story) {
+    return std::max(story.record.expired_through, story.catalog.expired_through);
   }
 
   // Returns false unless the file has objects, and all of them are known to be intact and have readable tables.
@@ -224,7 +222,7 @@ class Verifier {
   }
 
   Result<void> add_verified_times(const ArchivedStory& story, const Extent& extent) {
-    if (!is_retained(story, extent, /*has_object=*/true)) return {};
+    if (!is_retained(story, extent)) return {};
     const StoryId id = story.record.story.id;
     const EntryKey key(extent.file, extent.bytes.offset);
     if (extent.level == 0) {
@@ -257,7 +255,7 @@ class Verifier {
                                    const Error& cause) {
     const Result<std::string> key = original ? original->key : find_damaged_successor(file);
     if (!key) return key.error();
-    UnreadableFile unreadable{*key, cause.message, original.has_value()};
+    UnreadableFile unreadable{*key, cause.message};
     if (Result<FileSummary> summary = read_file_summary(store_, file)) {
       if (!summary->manifests.empty()) return {};  // Readers use that copy, and the scrubber restores the object.
       unreadable.entries = std::move(summary->entries);
@@ -284,7 +282,7 @@ class Verifier {
   Result<void> add_unexplained_losses(const ArchivedStory& story, const Extent& extent, const TimeSet& explained_times,
                                       std::vector<ArchiveLoss>& losses) {
     const bool is_empty = extent.level == 0 && extent.empty_through == extent.end;
-    if (!is_retained(story, extent, /*has_object=*/false) || is_empty) return {};
+    if (!is_retained(story, extent) || is_empty) return {};
     const TimeSet missing_times =
         TimeSet(make_interval(std::max(extent.start, story.catalog.expired_through), extent.end)) - explained_times;
     if (missing_times.empty()) return {};
@@ -353,14 +351,13 @@ void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<A
   for (ArchivedStory& story : stories) {
     const ArchivedStory* later = later_by_id[story.record.story.id];
     if (later != nullptr) story.record = later->record;
-    if (later != nullptr) story.collectable_through = later->collectable_through;
     story.catalog.expired_through = later != nullptr ? later->catalog.expired_through : Timestamp::max();
   }
 }
 
 }  // namespace
 
-Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time,
+Result<ArchiveVerification> verify_archive(ObjectStore& store,
                                            const VerificationOptions& options) {
   // The catalogs come first, so that every object that they name is in the listings.
   std::optional<MetadataValues> current_values;
@@ -368,7 +365,7 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
     if (Result<MetadataValues> values = options.list_current_values()) current_values = std::move(*values);
   }
   const bool checks_etcd = current_values.has_value();
-  Result<ArchiveContent> content = load_archive_content(store, wall_time, {}, std::exchange(current_values, {}));
+  Result<ArchiveContent> content = load_archive_content(store, {{}, std::exchange(current_values, {}), options.accepts_unverified_history});
   if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
   Verifier verifier(store, options, checks_etcd && content);
   if (auto verified =
@@ -392,7 +389,7 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_ti
     if (!values) return values.error();
     current_values = std::move(*values);
   }
-  Result<ArchiveContent> later = load_archive_content(store, wall_time, {}, std::move(current_values));
+  Result<ArchiveContent> later = load_archive_content(store, {.current_values = std::move(current_values)});
   if (!later) return later.error();
   if (auto added = verifier.add_catalogs(*later); !added) return added.error();
   apply_later_expiry(content->stories, later->stories);

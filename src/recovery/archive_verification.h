@@ -36,6 +36,7 @@ struct VerificationOptions {
   std::function<Result<MetadataValues>()> list_current_values;
   // Returns whether the content of an object is known to be intact, so that only its table is read. Thread-safe.
   std::function<bool(const std::string& key)> is_known_intact;
+  bool accepts_unverified_history = true;  // See has_unverified_history.
 };
 
 // Reads every segment file in `store`, and returns the ranges that a restore could not read. It needs no cluster, and
@@ -43,7 +44,7 @@ struct VerificationOptions {
 // them, as after an upload that was never published. Missing or damaged metadata is a loss without ranges, and a range
 // that the cluster has published as lost is none. Blocks. Fails if the store does, and with kNotFound if there are
 // stories but nothing to verify.
-Result<ArchiveVerification> verify_archive(ObjectStore& store, Timestamp wall_time,
+Result<ArchiveVerification> verify_archive(ObjectStore& store,
                                            const VerificationOptions& options = {});
 
 }  // namespace storylog

@@ -43,6 +43,26 @@ bool has_unverified_history(const MirrorObject& mirror) {
          static_cast<uint8_t>(cluster->second.front()) < kFirstVersionWithManifests;
 }
 
+Error make_unverified_history_error() {
+  return {ErrorCode::kInvalidArgument,
+          "a release before 0.5.0 wrote the archive's metadata, and a copy of such an archive may mix two histories of "
+          "its cluster; give --unverified-history if it is the original, or if the cluster was neither restored nor "
+          "rolled back between the copies into it"};
+}
+
+Result<void> check_unmixed(ObjectStore& store, const MirrorObject& newest) {
+  const Result<std::vector<MirrorObject>> others = load_other_mirrors(store, newest);
+  if (!others) return others.error();
+  for (const MirrorObject& other : *others) {
+    if (get_saved_time(other) <= get_saved_time(newest)) continue;
+    return make_error(ErrorCode::kDataLoss,
+                      "the archive mixes two clusters: one that was restored (recovery={:016x}) and ran until {}, and "
+                      "another (recovery={:016x}) that ran until {}",
+                      newest.recovery, get_saved_time(newest), other.recovery, get_saved_time(other));
+  }
+  return check_single_history(store, newest);
+}
+
 Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation* truncation) {
   Result<std::optional<MirrorObject>> mirror = load_mirror(store, truncation);
   if (!mirror) return mirror.error();
@@ -50,16 +70,7 @@ Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation
     return Error{ErrorCode::kNotFound,
                  "the archive has no metadata snapshot; a merger writes one within seconds of its start"};
   }
-  const Result<std::vector<MirrorObject>> others = load_other_mirrors(store, **mirror);
-  if (!others) return others.error();
-  for (const MirrorObject& other : *others) {
-    if (get_saved_time(other) <= get_saved_time(**mirror)) continue;
-    return make_error(ErrorCode::kDataLoss,
-                      "the archive mixes two clusters: one that was restored (recovery={:016x}) and ran until {}, and "
-                      "another (recovery={:016x}) that ran until {}",
-                      (*mirror)->recovery, get_saved_time(**mirror), other.recovery, get_saved_time(other));
-  }
-  if (auto checked = check_single_history(store, **mirror); !checked) return checked.error();
+  if (auto checked = check_unmixed(store, **mirror); !checked) return checked.error();
   return std::move(**mirror);
 }
 

@@ -28,8 +28,7 @@ Result<StoredFiles> read_archive_files(ObjectStore& store, EmptyTails tails) {
   return files;
 }
 
-ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, const StoredFiles& files,
-                                  Timestamp collectable_through) {
+ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, const StoredFiles& files) {
   const StoryId story = record.story.id;
   // The snapshot's merged extents are not lost, but merely not archived yet.
   const auto merged = std::ranges::find_if_not(catalog.extents, &Extent::is_archived);
@@ -44,21 +43,21 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   std::vector<Extent> published_losses;
   std::ranges::copy_if(catalog.extents, std::back_inserter(published_losses),
                        [](const Extent& extent) { return extent.is_lost && !extent.file; });
-  catalog = rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, collectable_through);
+  catalog = rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, record.retention ? record.expired_through : Timestamp::min());
   // The segments may be newer than the story's record, and reuse the ids of the events below their id floor.
   record.expired_through = std::max(record.expired_through, catalog.ids_expired_through);
-  return {std::move(record), std::move(catalog), archived_through, std::move(published_losses), collectable_through};
+  return {std::move(record), std::move(catalog), archived_through, std::move(published_losses)};
 }
 
 }  // namespace
 
-Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time,
-                                            const std::set<std::string>& replayed_paths,
-                                            std::optional<MetadataValues> current_values) {
+Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request) {
+  auto& [replayed_paths, current_values, accepts_unverified_history] = request;
   // In this order, an object that the snapshot names is missing only if it has expired or is lost.
   MirrorTruncation truncation;
   Result<MirrorObject> mirror = load_archived_metadata(store, &truncation);
   if (!mirror) return mirror.error();
+  if (!accepts_unverified_history && has_unverified_history(*mirror)) return make_unverified_history_error();
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
   Result<StoredFiles> files = read_archive_files(store, std::move(tails->tails));
@@ -83,7 +82,6 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
       record.deleted_at = deletion->second;
     }
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
-    const Timestamp cutoff = image.compute_collectable_through(record, wall_time);
     record.expired_through = image.compute_expired_through(record);
     const std::string& path = record.story.path;
     if (replayed_paths.contains(path) || replayed_paths.contains(fmt::format("{}/", get_chronicle_name(path)))) {
@@ -91,8 +89,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_t
       if (!expiry) return expiry.error();
       record.expired_through = *expiry;
     }
-    const Timestamp collectable_through = record.retention ? cutoff : Timestamp::min();
-    content.stories.push_back(make_archived_story(std::move(record), *catalog.record, *files, collectable_through));
+    content.stories.push_back(make_archived_story(std::move(record), *catalog.record, *files));
   }
   if (!image.get_status()) return image.get_status().error();
   return content;

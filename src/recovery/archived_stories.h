@@ -22,8 +22,6 @@ struct ArchivedStory {
   Timestamp archived_through = Timestamp::max();
   // The extents without a file that the cluster itself had published as lost, so the archive lacks no object for them.
   std::vector<Extent> published_losses;
-  // Objects that end at or before it may have been deleted by retention after the metadata was archived or copied.
-  Timestamp collectable_through;
 
   bool is_unproven_gap(const Extent& extent) const {
     return extent.is_lost && !extent.file && extent.start >= archived_through;
@@ -38,13 +36,15 @@ struct ArchiveContent {
   std::vector<TimeRange> unknown_ranges;  // Of the UnknownTimeRecord.
 };
 
+struct ContentRequest {
+  // find_proven_expiry is applied to these. A registry's path stands for its whole chronicle.
+  std::set<std::string> replayed_paths;
+  std::optional<MetadataValues> current_values;  // A listing of etcd from before the call. It replaces the mirror.
+  bool accepts_unverified_history = true;        // See has_unverified_history.
+};
+
 // Reads an archive without a cluster, which may also be running. Blocks, and reads the table of every object on several
-// threads. Each record's `expired_through` includes its retention as of the last archived cluster time. `wall_time`
-// affects only ranges whose objects are missing.
-// find_proven_expiry is applied to `replayed_paths`, in which a registry's path stands for its whole chronicle.
-// `current_values`, a listing of etcd from before the call, replace the archived metadata.
-Result<ArchiveContent> load_archive_content(ObjectStore& store, Timestamp wall_time,
-                                            const std::set<std::string>& replayed_paths = {},
-                                            std::optional<MetadataValues> current_values = {});
+// threads. Each record's `expired_through` includes its retention as of the last archived cluster time.
+Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request = {});
 
 }  // namespace storylog

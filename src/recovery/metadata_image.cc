@@ -53,15 +53,6 @@ Timestamp MetadataImage::compute_expired_through(const StoryRecord& record) {
   return apply_retention(record, get_running_time());
 }
 
-Timestamp MetadataImage::compute_collectable_through(const StoryRecord& record, Timestamp wall_time) {
-  // Bounds how long a cluster can have run after the last time that it has archived.
-  constexpr Duration kMaxUnarchivedRunningTime = 1min;
-  RunningTime running_time = get_running_time();
-  const Timestamp last_time = std::max(get_saved_time().time, running_time.end);
-  running_time.end += std::clamp<Duration>(wall_time - last_time, 0s, kMaxUnarchivedRunningTime);
-  return apply_retention(record, running_time);
-}
-
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {
   return take_value(decode_catalog_listing(story, list_keys(make_catalog_key(story)))).value_or(CatalogVersion{});
 }

@@ -53,8 +53,6 @@ class MetadataImage {
   void advance_saved_time(Timestamp time);
   // Returns the story's cutoff when the image was taken.
   Timestamp compute_expired_through(const StoryRecord& record);
-  // Returns the time through which retention may have deleted the story's files after the image was taken.
-  Timestamp compute_collectable_through(const StoryRecord& record, Timestamp wall_time);
 
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);

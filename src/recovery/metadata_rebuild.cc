@@ -367,8 +367,7 @@ class MetadataRebuild {
           are_all_lost(story.shards) && std::ranges::all_of(story.handoffs, are_all_lost, &HandoffIntent::successors);
       logs = is_every_log_lost ? LogState::kLost : LogState::kPartlyLost;
     }
-    // The host's clock only decides which error a range gets whose files are already gone.
-    const Timestamp retention_cutoff = image_.compute_collectable_through(story, input_.wall_time);
+    const Timestamp retention_cutoff = image_.compute_expired_through(story);
     const CatalogVersion previous = image_.get_catalog_version(story.story.id);
     CatalogRecord record = rebuild_catalog_record(story.story.id, apply_trim_points(story.story.id, *previous.record),
                                                   input_.files, logs, retention_cutoff);

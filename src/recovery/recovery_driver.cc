@@ -3,6 +3,7 @@
 #include "core/logging.h"
 #include "merger/files/archive_marker.h"
 #include "merger/files/archive_objects.h"
+#include "recovery/archived_metadata.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -22,6 +23,14 @@ Result<void> mark_superseded_metadata(ObjectStore& archive, const ClusterRecord&
     if (auto stored = archive.put_object(make_superseded_marker_key(recovery), "superseded\n"); !stored) return stored;
   }
   return {};
+}
+
+// Also fails if the archive is a copy from an earlier release that evidently mixes two histories.
+Result<std::optional<MirrorObject>> load_archive_mirror(ObjectStore& archive) {
+  Result<std::optional<MirrorObject>> mirror = load_mirror(archive);
+  if (!mirror || !*mirror || !has_unverified_history(**mirror)) return mirror;
+  const Result<void> checked = check_unmixed(archive, **mirror);
+  return checked ? std::move(mirror) : checked.error();
 }
 
 Result<NodeReport> decode_report(const std::vector<std::string>& parts) {
@@ -80,7 +89,7 @@ void start_recovery(Runtime& runtime, MetadataStore& store, const CallbackScope&
       std::set<std::string> names(previous.names.begin(), previous.names.end());
       names.insert(lost_nodes.names.begin(), lost_nodes.names.end());
       record = LostNodes{
-          {names.begin(), names.end()}, previous.includes_all || lost_nodes.includes_all, lost_nodes.keeps_tokens};
+          {names.begin(), names.end()}, previous.includes_all || lost_nodes.includes_all, lost_nodes.keeps_tokens, previous.accepts_unverified_history || lost_nodes.accepts_unverified_history};
       if (serialize(*record) == serialize(previous)) return false;
       transaction.conditions = {make_pending_condition(*stored), {kSealKey, {}}};
       return true;
@@ -204,12 +213,13 @@ void RecoveryDriver::read_archive_mirror() {
     has_archive_mirror_ = mirror.has_value();
     archive_error_ = mirror ? "" : mirror.error().message;
     unread_position_.reset();
+    is_history_unverified_ = mirror && *mirror && has_unverified_history(**mirror);
     if (mirror) input_.offer_archive_mirror(std::move(*mirror));
     if (mirror || mirror.error().code != ErrorCode::kUnavailable) return read_input();
     workers_->compute_result([archive = archive_] { return find_last_mirror_position(*archive); },
                              scope_.bind(on_listed));
   };
-  workers_->compute_result([archive = archive_] { return load_mirror(*archive); }, scope_.bind(on_loaded));
+  workers_->compute_result([archive = archive_] { return load_archive_mirror(*archive); }, scope_.bind(on_loaded));
 }
 
 void RecoveryDriver::read_input() {
@@ -261,6 +271,8 @@ void RecoveryDriver::evaluate_input() {
   }
   const bool has_newer_mirror = unread_position_ && input_.mirror && *unread_position_ <= input_.mirror->position;
   if (needs_archive && !has_archive_mirror_ && !has_newer_mirror) return wait_for_next_attempt(archive_error_);
+  if (is_history_unverified_ && !input_.lost_nodes.accepts_unverified_history && !seal_)
+    return wait_for_next_attempt(make_unverified_history_error().message);
   const bool is_ready = input_.mirror && input_.list_missing_nodes().empty();
   if (!is_ready && !seal_) return wait_for_next_attempt(input_.mirror ? "" : kMissingMirrorMessage);
   progress_ = {.report_count = input_.reports.size()};

@@ -69,6 +69,7 @@ class RecoveryDriver {
   Revision seal_;                    // Zero unless the input is sealed.
   bool has_archive_mirror_ = false;  // `input_` has been offered it.
   std::string archive_error_;        // Otherwise, why not.
+  bool is_history_unverified_ = false;  // Of the archive's mirror.
   // If the archive's mirror is unreadable, the position of its last object. A node's mirror from there on replaces it.
   std::optional<MirrorPosition> unread_position_;
   bool has_archive_files_ = false;  // `input_` has them, as of a time after the seal.

@@ -74,8 +74,9 @@ struct LostNodes {
   std::vector<std::string> names;
   bool includes_all = false;
   bool keeps_tokens = false;  // The operator asserts that no revocation is newer than the surviving metadata.
+  bool accepts_unverified_history = false;  // See has_unverified_history.
 
-  STORYLOG_FIELDS((1, names), (2, includes_all), (3, keeps_tokens))
+  STORYLOG_FIELDS((1, names), (2, includes_all), (3, keeps_tokens), (135, accepts_unverified_history))
 };
 
 // While it exists, reports and lost nodes cannot change, so every owner computes the same keys. A change of

@@ -128,12 +128,7 @@ Result<void> require_archived_metadata(const ArchiveOptions& options, Runtime& r
   const Error absence{ErrorCode::kNotFound, "--archive-only needs an archive with a snapshot of the metadata"};
   const Result<MirrorObject> mirror = *archive ? load_archived_metadata(**archive) : absence;
   if (!mirror) return mirror.error().code == ErrorCode::kNotFound ? absence : mirror.error();
-  if (!has_unverified_history(*mirror) || accepts_unverified_history) return {};
-  return Error{
-      ErrorCode::kInvalidArgument,
-      "a release before 0.5.0 wrote the archive's metadata, and a copy of such an archive may mix two histories of its "
-      "cluster; "
-      "give --unverified-history if the cluster was neither restored nor rolled back between the copies into it"};
+  return !has_unverified_history(*mirror) || accepts_unverified_history ? Result<void>() : make_unverified_history_error();
 }
 
 }  // namespace
@@ -145,7 +140,7 @@ Result<RecoveryOutcome> run_recovery(const ServerOptions& options, const Recover
       create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd);
   if (!store) return store.error();
   if (request.lost_nodes.includes_all) {
-    if (auto found = require_archived_metadata(options.archive, runtime, request.accepts_unverified_history); !found)
+    if (auto found = require_archived_metadata(options.archive, runtime, request.lost_nodes.accepts_unverified_history); !found)
       return found.error();
   }
   // An archive that is not initialized may simply never have been used. If it was, the recovery waits for it.

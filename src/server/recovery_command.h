@@ -13,7 +13,6 @@ struct RecoveryRequest {
   Duration idle_timeout{};
   // Runs once etcd is marked as being recovered. A node with an empty data directory must not start earlier.
   std::function<Result<void>()> on_started;
-  bool accepts_unverified_history = false;  // See has_unverified_history.
 };
 
 struct RecoveryOutcome {

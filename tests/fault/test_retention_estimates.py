@@ -73,18 +73,7 @@ def replay_steps(story):
     return story.replay(kinds="step", wait=60, timeout=60).events
 
 
-@pytest.mark.parametrize(
-    "elapsed_seconds",
-    [
-        -3600,
-        pytest.param(
-            120,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="up to 1 min of wall time counts as running time"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("elapsed_seconds", [-3600, 120])
 def test_lost_object_of_a_stopped_cluster_does_not_count_as_expired(
     start_cluster, tmp_path, monkeypatch, elapsed_seconds
 ):
@@ -114,6 +103,23 @@ def test_lost_object_of_a_stopped_cluster_does_not_count_as_expired(
             replay_archive(archive_directory, STORY, f"--end={end}"),
         ]
     assert [result.records[-1].get("error") for result in results] == ["DATA_LOSS"] * 3
+
+
+def test_object_that_was_collected_just_before_a_stop_is_no_loss(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS)
+    archive_directory = cluster.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story(STORY, retention=12)
+        created_at = client.admin().describe_story(STORY).summary.created_at
+        wait_until_chronicle_archived(cluster, "lab", created_at + 1)
+        registry_files = set(archive_directory.rglob("*.segments"))
+        append_events(client, STORY, 1)
+    wait_until(lambda: set(archive_directory.rglob("*.segments")) - registry_files)
+    story_files = set(archive_directory.rglob("*.segments")) - registry_files
+    wait_until(lambda: not any(path.exists() for path in story_files), timeout_seconds=180)
+    kill_all_nodes(cluster)
+    run_storylog("archive", "verify", f"--set=archive.directory={archive_directory}")
+    BackupLocation.in_directory(tmp_path / "backup", archive_directory).run_command("create")
 
 
 @pytest.mark.parametrize(

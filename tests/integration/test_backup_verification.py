@@ -258,7 +258,7 @@ def test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost(
             bounds = [f"--start={timestamp}", f"--end={timestamp + 1}"]
             answer = cluster.run_client_command("replay", source, *bounds, expected_status=None)
             assert answer.records[-1].get("error") == "DATA_LOSS"
-        later_start = timestamp + 7200 * 10**9
+        later_start = timestamp + (3700 if new_window else 60) * 10**9
         assert client.story("c/new").replay(start=later_start, end=later_start + 1, wait=0).events == []
     archive = cluster.directory / "archive"
     for source in ("c/new", "c"):

@@ -36,7 +36,11 @@ def test_client_says_that_a_released_server_is_too_old(release):
             server.shutdown()
     assert b"INCOMPATIBLE_VERSION" in result.stdout
     assert b"the server is too old" in result.stdout
-    assert b"protocol_version=" in result.stdout
+    expected_versions = {
+        "0.1.0": b"it has protocol_version=1, expected at least 6",
+        "0.4.0": b"received protocol_version=6, expected 5",
+    }
+    assert expected_versions[release] in result.stdout
 
 
 def connect_to_keeper(cluster):

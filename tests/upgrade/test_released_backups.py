@@ -25,7 +25,7 @@ def test_copy_of_a_released_archive_is_restored_only_as_an_unverified_history(na
         files.extractall(released)
     released_replays = json.loads((released / RECORD_FILE_NAME).read_text())["replays"]
     archived_replays = {
-        story: replay_archive(released / "archive", story, expected_status=0).records for story in released_replays
+        story: replay_archive(released / "archive", story, "--unverified-history", expected_status=0).records for story in released_replays
     }
     assert any(len(records) > 1 for records in archived_replays.values())
     location = BackupLocation.in_directory(tmp_path / "backup", archive)
@@ -35,6 +35,11 @@ def test_copy_of_a_released_archive_is_restored_only_as_an_unverified_history(na
     shutil.rmtree(released)
     location.run_command("verify", "latest")
     location.run_command("restore", "latest")
+    story = next(iter(released_replays))
+    for command in (["replay", story], ["replay", story, "--backup=latest"], ["verify"]):
+        arguments = ["archive", *command, *location.options]
+        assert "--unverified-history" in run_storylog(*arguments, expected_status=1).record["message"]
+        run_storylog(*arguments, "--unverified-history")
 
     (tmp_path / "cluster").mkdir()
     with run_machine_cluster(

@@ -160,6 +160,17 @@ def test_released_cluster_survives_the_loss_of_etcd_after_its_first_start(releas
 
 
 @pytest.mark.parametrize("archive_name", RECENT_ARCHIVE_NAMES)
+def test_recovery_of_a_released_cluster_needs_consent_to_its_archive(tmp_path, archive_name):
+    with unpack_cluster(ARCHIVE_DIRECTORY / archive_name, tmp_path) as (cluster, record):
+        for member in cluster.list_nodes("etcd"):
+            cluster.wipe_node(member["name"])
+        assert "--unverified-history" in cluster.run_local_command("recover", expected_status=1).record["message"]
+        cluster.run_local_command("recover", "--unverified-history")
+        cluster.start_nodes()
+        check_events(cluster, record)
+
+
+@pytest.mark.parametrize("archive_name", RECENT_ARCHIVE_NAMES)
 def test_long_claims_of_a_release_continue(tmp_path, archive_name):
     with unpack_cluster(ARCHIVE_DIRECTORY / archive_name, tmp_path) as (cluster, record):
         cluster.start_nodes()

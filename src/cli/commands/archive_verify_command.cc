@@ -43,7 +43,7 @@ ExitStatus run_verify_command(const ArchiveArguments& arguments, Output& output)
   const Result<std::unique_ptr<ObjectStore>> store = options ? open_archive(*options, runtime) : options.error();
   if (!store) return report_archive_error(store.error(), output);
   std::optional<std::string> etcd_error;
-  VerificationOptions verification;
+  VerificationOptions verification{.accepts_unverified_history = arguments.accepts_unverified_history};
   if (!options->etcd.endpoints.empty()) {
     verification.list_current_values = [&] {
       Result<MetadataValues> values = list_current_values(options->etcd, **store);
@@ -51,7 +51,7 @@ ExitStatus run_verify_command(const ArchiveArguments& arguments, Output& output)
       return values;
     };
   }
-  const Result<ArchiveVerification> result = verify_archive(**store, runtime.get_wall_time(), verification);
+  const Result<ArchiveVerification> result = verify_archive(**store, verification);
   if (!result) return output.report_error(result.error());
   write_losses(result->losses, output);
   json::object summary = {{"intact_object_count", result->object_count},
@@ -78,7 +78,9 @@ ExitStatus run_verify_command(const ArchiveArguments& arguments, Output& output)
 void declare_verify_command(Command& root) {
   Command& command =
       add_archive_command(root, "verify", "Read every object, and name those that are missing or damaged");
-  add_archive_options(command, command.set_action(run_verify_command));
+  ArchiveArguments& arguments = command.set_action(run_verify_command);
+  add_archive_options(command, arguments);
+  add_unverified_history_flag(command, arguments.accepts_unverified_history);
 }
 
 const CommandRegistration kRegistration(declare_verify_command);

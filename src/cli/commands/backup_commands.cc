@@ -107,9 +107,9 @@ Result<ExitStatus> run_list(const BackupContext& context) {
 
 Result<ExitStatus> run_verify(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
-  const Result<Backup> backup = load_backup(location, arguments.name);
+  const Result<Backup> backup = load_backup(location, arguments.name, find_configured_cluster(options, runtime));
   const Result<BackupVerification> result =
-      backup ? verify_backup(location, *backup, backup->manifest.created_at) : backup.error();
+      backup ? verify_backup(location, *backup) : backup.error();
   if (!result) return result.error();
   const ArchiveVerification& report = result->archive;
   write_damaged_keys(result->damaged_keys, output);
@@ -134,7 +134,7 @@ Result<ExitStatus> run_verify(const BackupContext& context) {
 
 Result<ExitStatus> run_restore(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
-  const Result<Backup> backup = load_backup(location, arguments.name);
+  const Result<Backup> backup = load_backup(location, arguments.name, find_configured_cluster(options, runtime));
   const Result<std::vector<std::string>> paths = backup ? list_backup_stories(location, *backup) : backup.error();
   const Result<RestoredBackup> result =
       paths ? restore_backup(location, *backup, options.archive, runtime, arguments.restore) : paths.error();
@@ -149,8 +149,9 @@ Result<ExitStatus> run_restore(const BackupContext& context) {
                   {"finished", result->is_finished}});
   if (!result->is_finished) {
     return output.report_error(make_error(ErrorCode::kDataLoss,
-                                          "the restore is unfinished, because {} stored objects are missing or "
-                                          "damaged; repeat it with another backup, or with --allow-damage",
+                                          "{}, because {} stored objects are missing or damaged; repeat the command with "
+                                          "another backup, or with --allow-damage",
+                                          result->is_unchanged ? "the archive was left unchanged" : "the restore is unfinished",
                                           result->damaged_keys.size()),
                                summary);
   }
@@ -166,6 +167,8 @@ Result<ExitStatus> run_restore(const BackupContext& context) {
 Result<ExitStatus> run_delete(const BackupContext& context) {
   DeletionRequest request = context.arguments.deletion;
   if (request.kept_count == 0U) return Error{ErrorCode::kInvalidArgument, "--keep-last must be at least 1"};
+  if (std::ranges::count(request.names, kLatestBackupName) > 0)
+    request.cluster = find_configured_cluster(context.options, context.runtime);
   request.random_bits = context.runtime.generate_random();
   const Result<DeletedBackups> deleted = delete_backups(context.location, request);
   if (!deleted) return deleted.error();

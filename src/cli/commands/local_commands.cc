@@ -11,6 +11,7 @@ struct LocalArguments {
   local::StartOptions start_options;
   std::string node_name;
   bool keeps_tokens = false;
+  bool accepts_unverified_history = false;
 };
 
 json::object encode_status(const local::LocalClusterStatus& status) {
@@ -77,7 +78,7 @@ ExitStatus run_stop(const LocalArguments& arguments, Output& output) {
 }
 
 ExitStatus run_recover(const LocalArguments& arguments, Output& output) {
-  const Result<void> result = local::LocalCluster(arguments.directory).recover_metadata(arguments.keeps_tokens);
+  const Result<void> result = local::LocalCluster(arguments.directory).recover_metadata(arguments.keeps_tokens, arguments.accepts_unverified_history);
   if (!result) return output.report_error(result.error());
   output.write_result({{"finished", true}}, "etcd is recovered. `storylog local start` starts the cluster.");
   return ExitStatus::kSuccess;
@@ -112,7 +113,9 @@ void declare_local_commands(Command& root) {
   set_local_action(group.add_subcommand("stop", "Stop every node and keep the data"), run_stop);
 
   Command& recover = group.add_subcommand("recover", "Rebuild the empty etcd of a stopped cluster");
-  recover.add_flag("--keep-tokens", set_local_action(recover, run_recover).keeps_tokens, "As for `storylog recover`");
+  LocalArguments& recover_arguments = set_local_action(recover, run_recover);
+  recover.add_flag("--keep-tokens", recover_arguments.keeps_tokens, "As for `storylog recover`");
+  recover.add_flag("--unverified-history", recover_arguments.accepts_unverified_history, "As for `storylog recover`");
 }
 
 const CommandRegistration kRegistration(declare_local_commands);

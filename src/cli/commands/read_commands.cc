@@ -110,7 +110,7 @@ ExitStatus run_archive_replay(const ArchiveReplayArguments& arguments, Output& o
   LinuxRuntime runtime;
   const Result<std::unique_ptr<ObjectStore>> store = open_archive(arguments.archive, runtime);
   if (!store) return report_archive_error(store.error(), output);
-  const auto scan = start_archive_replay(**store, arguments.sources, *options, end, runtime.get_wall_time());
+  const auto scan = start_archive_replay(**store, arguments.sources, *options, end, runtime.get_wall_time(), arguments.archive.accepts_unverified_history);
   return scan ? write_batches(PrefetchingReader(**scan), false, output) : output.report_error(scan.error());
 }
 
@@ -169,6 +169,7 @@ void declare_read_commands(Command& root) {
       "--end", archive_arguments.explicit_end,
       "The exclusive end, in the same forms as --start (default: as far as the stories are archived)");
   add_archive_options(archive_replay, archive_arguments.archive);
+  add_unverified_history_flag(archive_replay, archive_arguments.archive.accepts_unverified_history);
   archive_replay.add_option("--backup", archive_arguments.archive.backup_name,
                             "Read this backup, or `latest`, from backup.* instead of the archive");
 

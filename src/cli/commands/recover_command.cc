@@ -1,4 +1,4 @@
-#include "cli/command.h"
+#include "cli/archive_command.h"
 #include "core/names.h"
 #include "server/recovery_command.h"
 
@@ -14,7 +14,6 @@ struct RecoverArguments {
   std::optional<std::string> config_path;
   std::vector<std::string> assignments;
   LostNodes lost_nodes;
-  bool accepts_unverified_history = false;
   bool is_insecure = false;
 };
 
@@ -54,8 +53,6 @@ std::string describe_outcome(const RecoveryOutcome& outcome) {
 
 ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output) {
   if (!arguments.config_path && arguments.assignments.empty()) return output.report_usage_error("--config is required");
-  if (arguments.accepts_unverified_history && !arguments.lost_nodes.includes_all)
-    return output.report_usage_error("--unverified-history needs --archive-only");
   Result<ServerOptions> options = load_server_options(arguments.config_path, arguments.assignments);
   if (!options) return output.report_usage_error(options.error().message);
   options->is_insecure = arguments.is_insecure;
@@ -65,8 +62,7 @@ ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output
   const Duration idle_timeout = options->etcd.user.empty() ? kIdleTimeout : kAuthenticatedIdleTimeout;
   const Result<RecoveryOutcome> outcome =
       run_recovery(*options, {.lost_nodes = arguments.lost_nodes,
-                              .idle_timeout = idle_timeout,
-                              .accepts_unverified_history = arguments.accepts_unverified_history});
+                              .idle_timeout = idle_timeout});
   if (!outcome) return output.report_error(outcome.error());
   const std::vector<std::string> missing_nodes = outcome->progress.value_or(RecoveryProgress{}).missing_nodes;
   json::object result = {{"finished", !outcome->progress},
@@ -88,9 +84,7 @@ void declare_recover_command(Command& root) {
   command.add_option("--lost", arguments.lost_nodes.names, "A node that will never return; it is removed");
   command.add_flag("--archive-only", arguments.lost_nodes.includes_all,
                    "No disk will return; nodes may join with empty ones");
-  command.add_flag(
-      "--unverified-history", arguments.accepts_unverified_history,
-      "Accept an archive that a release before 0.5.0 wrote last, although a copy of one may mix two histories");
+  add_unverified_history_flag(command, arguments.lost_nodes.accepts_unverified_history);
   command.add_flag("--keep-tokens", arguments.lost_nodes.keeps_tokens,
                    "No token was revoked after the backup, so a restore need not revoke all of them");
   command.add_flag("--insecure", arguments.is_insecure, "Allow plaintext beyond loopback, as for a server");

@@ -11,6 +11,7 @@ namespace {
 // Per tiers.collect_interval. Deleted objects do not count.
 constexpr int kKeptObjectsPerInterval = 60;
 constexpr double kRewrittenBytesPerInterval = 256 * kMiB;
+constexpr size_t kMaxPendingDeletionCount = 1024;  // Their jobs delay the verification of uploads.
 // Up to this size, one listing serves a whole pass. Above it, the pass lists about one directory per interval.
 constexpr size_t kMaxFileCountPerTree = kKeptObjectsPerInterval * kArchiveDirectoryCount;
 
@@ -84,12 +85,13 @@ void ArchiveCollector::collect_file(const ArchiveObject& listed, const Task& on_
 }
 
 void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& on_done) {
+  if (obsolete_keys_.contains(object.key)) return on_done();
   const auto on_read = [=, this](const Result<SegmentFileTable>& table) {
     if (!table || table->entries.empty()) return pause_pass(on_done);
     const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
       if (!is_obsolete || !*is_obsolete) return remove_expired_entries(object, *table, on_done);
-      STORYLOG_COVER("merger.object_deleted");
-      tiers_.archive.delete_object(object, [on_done](const Result<void>& /*deleted*/) { on_done(); });
+      schedule_deletion(object);
+      on_done();
     };
     apply_expiry(tiers_, table->entries,
                  [=, this](const Retentions& /*retentions*/) { check_obsolete(tiers_, table->entries, on_checked); });
@@ -102,9 +104,18 @@ void ArchiveCollector::collect_lost_file(SegmentFileId file) {
   tiers_.archive.read_summary(file, [this, file](const Result<FileSummary>& summary) {
     if (!summary) return;
     check_obsolete(tiers_, summary->entries, [this, file](const Result<bool>& is_obsolete) {
-      if (is_obsolete && *is_obsolete)
-        tiers_.archive.delete_object({file, make_archive_key(file)}, [](const Result<void>& /*deleted*/) {});
+      if (is_obsolete && *is_obsolete) schedule_deletion({file, make_archive_key(file)});
     });
+  });
+}
+
+// After a failure, or above the limit, a later pass finds `object` again.
+void ArchiveCollector::schedule_deletion(const ArchiveObject& object) {
+  if (obsolete_keys_.size() == kMaxPendingDeletionCount || !obsolete_keys_.insert(object.key).second) return;
+  tiers_.mirror_barrier.wait_until_mirrored([this, object] {
+    STORYLOG_COVER("merger.object_deleted");
+    tiers_.archive.delete_object(object,
+                                 [this, object](const Result<void>& /*deleted*/) { obsolete_keys_.erase(object.key); });
   });
 }
 
@@ -151,11 +162,13 @@ void ArchiveCollector::remove_expired_entries(const ArchiveObject& object, const
 // After a failure or a restart, a later pass finds `object` again and repeats the rewrite.
 void ArchiveCollector::schedule_source_deletion(const ArchiveObject& object, const ArchiveObject& successor) {
   rewritten_files_.insert(object.file);
-  tiers_.session.schedule_task(tiers_.options.archive_grace, [=, this] {
+  const auto delete_source = [=, this] {
     tiers_.archive.run_maintenance_job<void>(
         [=](ObjectStore& store) { return finish_rewrite(store, object, successor); },
         [=, this](const Result<void>& /*deleted*/) { rewritten_files_.erase(object.file); });
-  });
+  };
+  tiers_.mirror_barrier.wait_until_mirrored(
+      [=, this] { tiers_.session.schedule_task(tiers_.options.archive_grace, delete_source); });
 }
 
 }  // namespace storylog

@@ -14,6 +14,7 @@ namespace storylog {
 //
 // Invariant: it removes an entry only on evidence that is final: expiry, or a catalog record that was read after the
 // object was listed and has another file for the range. A segment that may still be published is kept.
+// The archive's mirror has that evidence before the entry is gone.
 class ArchiveCollector {
  public:
   explicit ArchiveCollector(Tiers& tiers);
@@ -29,6 +30,7 @@ class ArchiveCollector {
   void collect_directory(size_t directory_index, const Task& on_done);
   void collect_file(const ArchiveObject& listed, const Task& on_done);
   void collect_object(const ArchiveObject& object, const Task& on_done);
+  void schedule_deletion(const ArchiveObject& object);
   void keep_object(const ArchiveObject& object, const Task& on_done);
   void pause_pass(const Task& on_done);
   void remove_expired_entries(const ArchiveObject& object, const SegmentFileTable& table, const Task& on_done);
@@ -38,6 +40,7 @@ class ArchiveCollector {
   std::optional<size_t> estimated_file_count_;  // Of the whole archive.
   uint64_t tree_pass_count_ = 0;
   std::set<SegmentFileId> rewritten_files_;  // Those whose new object is in its grace period.
+  std::set<std::string> obsolete_keys_;      // Of the objects whose deletion waits for the mirror.
   MonotonicTime next_rewrite_time_;
   std::unique_ptr<Timer> timer_;
 };

@@ -292,8 +292,10 @@ void UploadVerifier::restore_object(const EncodedFile& file) {
   const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
     // If that is unknown, the upload is harmless: the collector deletes an obsolete object again.
     if (!is_obsolete || !*is_obsolete) return announce_upload(file);
-    tiers_.archive.delete_object({id, make_archive_key(id)},
-                                 [=, this](const Result<void>& deleted) { finish_check(id, deleted.has_value()); });
+    tiers_.mirror_barrier.wait_until_mirrored([=, this] {
+      tiers_.archive.delete_object({id, make_archive_key(id)},
+                                   [=, this](const Result<void>& deleted) { finish_check(id, deleted.has_value()); });
+    });
   };
   // The collector of another merger may have deleted the object on the evidence of newer records.
   tiers_.catalog.read_records(list_stories(file.table.entries), Freshness::kCurrent, [=, this](const CatalogRecords&) {

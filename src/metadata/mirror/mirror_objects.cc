@@ -79,12 +79,15 @@ Result<std::optional<MirrorObject>> read_superseded_object(ObjectStore& store, c
   return std::nullopt;
 }
 
+bool is_continuation(const ListedObject& object, MirrorPosition position) {
+  return object.position.generation == position.generation && object.base_revision &&
+         object.base_revision <= position.revision && object.position > position;
+}
+
 Result<void> apply_continuations(ObjectStore& store, const std::vector<ListedObject>& objects, MirrorObject& state,
                                  decltype(&read_mirror_object) read_object = read_mirror_object) {
   for (const ListedObject& object : objects) {
-    const bool is_continuation = object.position.generation == state.position.generation && object.base_revision &&
-                                 object.base_revision <= state.position.revision && object.position > state.position;
-    if (!is_continuation) continue;
+    if (!is_continuation(object, state.position)) continue;
     const Result<std::optional<MirrorObject>> changes = read_object(store, object.info);
     if (!changes) return changes.error();
     if (*changes && (!(*changes)->recovery || (*changes)->recovery == state.recovery)) state.apply_changes(**changes);
@@ -172,6 +175,17 @@ Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& sto
   const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
   if (!objects) return objects.error();
   return objects->empty() ? std::nullopt : std::optional(objects->back().position);
+}
+
+Result<MirrorPosition> find_gapless_position(ObjectStore& store) {
+  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  if (!objects) return objects.error();
+  MirrorPosition position;
+  for (const ListedObject& object : *objects) {
+    if (object.info.key.ends_with(kTemporaryKeySuffix) || object.info.size_bytes == 0) continue;
+    if (!object.base_revision || is_continuation(object, position)) position = object.position;
+  }
+  return position;
 }
 
 Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest) {

@@ -66,6 +66,10 @@ Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTrunca
 // Returns the position of the newest listed object, readable or not; nullopt if there is none.
 Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& store);
 
+// Returns the position that the newest listed snapshot and its continuations reach without a gap; zero if there is no
+// snapshot. It needs one listing, and reads no object.
+Result<MirrorPosition> find_gapless_position(ObjectStore& store);
+
 // Returns the newest state of each recovery other than that of `newest`, which is the result of load_mirror.
 Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest);
 

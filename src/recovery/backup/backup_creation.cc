@@ -90,19 +90,23 @@ class BackupPass {
     if (status) status = lock_.check_held();
     if (!status) return status;
     status = write_backup_manifest(location_, backup);
-    if (status) status = lock_.check_held();
+    if (status) status = lock_.confirm_held();
     if (!status) std::ignore = delete_backup_manifest(location_, backup.name);
     return status;
   }
 
  private:
   // The listing, unlike the manifests, also has the copies of an interrupted call, and lacks those that were lost.
+  // It follows the intents, because an intent is removed after its objects.
   Result<void> list_stored_objects() {
+    Result<std::set<std::string>> keys = read_deletion_intents(location_);
+    if (!keys) return keys.error();
+    deletable_keys_ = std::move(*keys);
     const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(location_, kStoredObjectPrefix);
     if (!listing) return listing.error();
     for (const ObjectInfo& stored : *listing) {
       const std::optional<BackupObject> object = parse_stored_key(stored);
-      if (object && !object->is_damaged) stored_objects_.emplace(object->key, *object);
+      if (object && !object->is_damaged && !deletable_keys_.contains(stored.key)) stored_objects_.emplace(object->key, *object);
     }
     return {};
   }
@@ -175,8 +179,9 @@ class BackupPass {
       ++vanished_count_;  // check_completeness decides whether the backup needs it.
       return {};
     }
-    const BackupObject object{listed.key, listed.size_bytes, compute_hash128(*content),
+    BackupObject object{listed.key, listed.size_bytes, compute_hash128(*content),
                               !has_valid_checksums(listed.key, *content)};
+    while (deletable_keys_.contains(object.make_stored_key())) ++object.copy_index;
     if (auto stored = location_.put_object(object.make_stored_key(), *content); !stored) return stored;
     const std::scoped_lock lock(mutex_);
     add_object(object);
@@ -206,7 +211,7 @@ class BackupPass {
   }
 
   Result<ArchiveVerification> check_completeness() {
-    return verify_catalog(location_, result_.backup.objects, request_.get_wall_time());
+    return verify_catalog(location_, result_.backup.objects);
   }
 
   // A file that has expired during the pass, or that the archive has lost, may be in the location already. Its id is
@@ -235,6 +240,7 @@ class BackupPass {
   const std::set<SegmentFileId> suspect_files_;
   BackupLock lock_;
   std::multimap<std::string, BackupObject> stored_objects_;  // By their keys in the archive.
+  std::set<std::string> deletable_keys_;                     // See DeletionIntent.
   std::atomic<size_t> vanished_count_ = 0;
   std::mutex mutex_;  // Guards `result_` during copy_objects.
 };

@@ -11,6 +11,8 @@
 namespace storylog {
 namespace {
 
+constexpr size_t kMaxIntentKeyCount = 1000;  // The intent of an interrupted call stays forever.
+
 struct DeletionPlan {
   std::set<std::string> deleted_names;
   std::set<std::string> kept_keys;  // Of stored objects.
@@ -21,8 +23,14 @@ Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest&
   if (!names) return names.error();
   DeletionPlan plan;
   for (const std::string& name : request.names) {
-    const Result<std::string> resolved_name = resolve_backup_name(*names, name);
+    const Result<std::string> resolved_name = resolve_backup_name(location, *names, name, request.cluster);
     if (!resolved_name) return resolved_name.error();
+    if (name == kLatestBackupName && request.cluster) {
+      const Result<BackupManifest> manifest = read_backup_manifest(location, *resolved_name);
+      if (!manifest) return manifest.error();
+      if (manifest->cluster != request.cluster)
+        return make_error(ErrorCode::kNotFound, "the location has no backup of cluster {:016x}", request.cluster);
+    }
     plan.deleted_names.insert(*resolved_name);
   }
   std::map<ClusterId, uint64_t> kept_counts;
@@ -57,6 +65,22 @@ Result<std::vector<ObjectInfo>> list_unused_objects(ObjectStore& location, const
   return objects;
 }
 
+// A request can be sent long after the last check of the lock, so an intent keeps creations away from its key.
+Result<void> delete_batch(ObjectStore& location, BackupLock& lock, uint64_t id, std::span<const ObjectInfo> objects) {
+  DeletionIntent intent;
+  for (const ObjectInfo& object : objects) intent.stored_keys.push_back(object.key);
+  const Result<std::string> intent_key = write_deletion_intent(location, id, intent);
+  if (!intent_key) return intent_key.error();
+  if (auto held = lock.confirm_held(); !held) {
+    std::ignore = location.delete_object(*intent_key);
+    return held;
+  }
+  const Result<void> deleted = visit_concurrently(
+      objects, [&](const ObjectInfo& object) { return location.delete_object(object.key); }, UINT64_MAX);
+  // A request that has failed may still be executed.
+  return deleted ? location.delete_object(*intent_key) : deleted;
+}
+
 }  // namespace
 
 Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request) {
@@ -69,11 +93,11 @@ Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionReque
   for (const std::string& name : plan->deleted_names) {
     if (auto deleted = delete_backup_manifest(location, name); !deleted) return deleted.error();
   }
-  const auto delete_object = [&](const ObjectInfo& object) {
-    const Result<void> held = lock.check_held();
-    return held ? location.delete_object(object.key) : held;
-  };
-  Result<void> status = visit_concurrently(*objects, delete_object, UINT64_MAX);
+  Result<void> status;
+  for (size_t offset = 0; status && offset < objects->size(); offset += kMaxIntentKeyCount) {
+    status = delete_batch(location, lock, request.random_bits + offset,
+                          std::span(*objects).subspan(offset, std::min(kMaxIntentKeyCount, objects->size() - offset)));
+  }
   if (status) status = lock.check_held();
   if (status) status = delete_temporary_manifests(location);
   if (!status) return status.error();

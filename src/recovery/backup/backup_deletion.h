@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "core/identifiers.h"
 #include "recovery/backup/backup_lock.h"
 
 namespace storylog {
@@ -9,6 +10,7 @@ namespace storylog {
 struct DeletionRequest {
   std::vector<std::string> names;
   std::optional<uint64_t> kept_count;  // Also deletes all but this many of each cluster's newest backups.
+  ClusterId cluster;                   // If it is set, kLatestBackupName stands only for a backup of this cluster.
   uint64_t random_bits = 0;
   Duration lock_lease = kBackupLockLease;
 };

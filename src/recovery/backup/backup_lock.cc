@@ -6,6 +6,7 @@
 
 #include "core/bytes.h"
 #include "core/logging.h"
+#include "storage/object_keys.h"
 
 namespace storylog {
 namespace {
@@ -16,6 +17,8 @@ constexpr int kPollsPerLease = 60;
 std::string get_lock_prefix(BackupLock::Kind kind) {
   return kind == BackupLock::Kind::kCreation ? "locks/creation/" : "locks/deletion/";
 }
+
+std::string make_revocation_key(const std::string& lock_key) { return "revoked/" + lock_key; }
 
 Duration get_boot_time() {
   timespec time{};
@@ -30,7 +33,7 @@ BackupLock::BackupLock(ObjectStore& location, Kind kind, uint64_t id, Duration l
 
 BackupLock::~BackupLock() {
   renewal_thread_ = {};
-  std::ignore = location_.delete_object(key_);
+  if (location_.delete_object(key_) && !check_held()) std::ignore = location_.delete_object(make_revocation_key(key_));
 }
 
 Result<void> BackupLock::acquire() {
@@ -58,6 +61,15 @@ Result<void> BackupLock::check_held() {
   if (get_boot_time() < deadline_) return {};
   return make_error(ErrorCode::kUnavailable, "the lock {} of the backup location was not renewed for {}", key_,
                     lease_ / 2);
+}
+
+Result<void> BackupLock::confirm_held() {
+  if (auto held = check_held(); !held) return held;
+  const Result<std::string> revocation = location_.read_object(make_revocation_key(key_), 0, 1);
+  if (!revocation) return revocation.error().code == ErrorCode::kNotFound ? Result<void>() : revocation.error();
+  const std::scoped_lock lock(mutex_);
+  deadline_ = {};
+  return make_error(ErrorCode::kUnavailable, "another command has taken over the lock {} of the backup location", key_);
 }
 
 Result<void> BackupLock::renew_lease() {
@@ -93,7 +105,9 @@ Result<bool> BackupLock::poll_holder(const std::string& key, std::optional<Obser
     STORYLOG_LOG(kInfo, "waiting for the lock {} to be released, or to stay unchanged for {}", key, lease_);
   } else if (observation->content == *content) {
     if (read_time - observation->time < lease_) return false;
-    const Result<void> deleted = location_.delete_object(key);
+    // The temporary object of an interrupted put has no holder of its own.
+    Result<void> deleted = get_final_key(key) == key ? location_.put_object(make_revocation_key(key), "\n") : Result<void>();
+    if (deleted) deleted = location_.delete_object(key);
     return deleted ? Result<bool>(true) : deleted.error();
   } else if (kind_ == Kind::kDeletion) {
     return make_error(ErrorCode::kUnavailable, "`storylog backup create` is running and holds {}; nothing was deleted",

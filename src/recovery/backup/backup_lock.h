@@ -19,7 +19,8 @@ constexpr Duration kBackupLockLease = std::chrono::seconds(60);
 // sixth of the lease, and an object that stays unchanged for a whole lease is abandoned. No clocks are compared.
 //
 // Invariant: check_held fails from half a lease after the start of the last rewrite on, and for good. The other half
-// covers the requests that the holder has sent by then.
+// covers the requests that the holder has sent by then. Whoever takes a lock for abandoned first writes a revocation
+// object, so confirm_held depends on no clock.
 class BackupLock {
  public:
   enum class Kind { kCreation, kDeletion };
@@ -32,6 +33,8 @@ class BackupLock {
   Result<void> acquire();
   // Thread-safe.
   Result<void> check_held();
+  // Blocks. After a success, whoever takes over the lock finds all objects that its holder had written before the call.
+  Result<void> confirm_held();
 
  private:
   struct Observation {

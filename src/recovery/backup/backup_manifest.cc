@@ -16,6 +16,8 @@ constexpr std::string_view kManifestPrefix = "backups/";
 constexpr std::string_view kManifestPattern = "backups/########-########T######Z-####";
 constexpr std::string_view kHashPattern = ".################################";
 constexpr std::string_view kDamagedSuffix = ".damaged";
+constexpr std::string_view kCopySuffix = ".copy-";
+constexpr std::string_view kIntentPrefix = "deletions/";
 constexpr size_t kHexDigitCount = 16;  // Of a uint64.
 constexpr size_t kMaxObjectsPerIndex = 100'000;
 
@@ -36,17 +38,41 @@ Result<Record> read_record(ObjectStore& location, const std::string& key, uint64
   return make_error(record.error().code, "cannot read {}: {}", key, record.error().message);
 }
 
+Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<std::string>& names, ClusterId cluster) {
+  std::map<ClusterId, std::string> latest_names;
+  for (auto name = names.rbegin(); name != names.rend(); ++name) {
+    const Result<BackupManifest> manifest = read_backup_manifest(location, *name);
+    if (!manifest && !latest_names.empty() && manifest.error().code == ErrorCode::kNotFound) continue;
+    if (!manifest) {
+      return make_error(manifest.error().code, "the latest backup is unknown, so give a name: {}",
+                        manifest.error().message);
+    }
+    if (manifest->cluster == cluster) return *name;
+    latest_names.try_emplace(manifest->cluster, *name);
+  }
+  if (latest_names.size() == 1) return latest_names.begin()->second;
+  std::string candidates;
+  for (const auto& [id, name] : latest_names) candidates += fmt::format(" {} (cluster {:016x})", name, id);
+  return make_error(ErrorCode::kInvalidArgument,
+                    "`latest` is ambiguous, because the location has backups of several clusters; give one of:{}",
+                    candidates);
+}
+
 }  // namespace
 
 std::string BackupObject::make_stored_key() const {
-  return fmt::format("{}{}.{:016x}{:016x}{}", kStoredObjectPrefix, key, hash.high, hash.low,
-                     is_damaged ? kDamagedSuffix : "");
+  return fmt::format("{}{}.{:016x}{:016x}{}{}", kStoredObjectPrefix, key, hash.high, hash.low,
+                     is_damaged ? kDamagedSuffix : "", copy_index > 0 ? fmt::format("{}{}", kCopySuffix, copy_index) : "");
 }
 
 std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored) {
   std::string_view key = stored.key;
   if (!key.starts_with(kStoredObjectPrefix)) return std::nullopt;
   key.remove_prefix(kStoredObjectPrefix.size());
+  const size_t copy_offset = key.rfind(kCopySuffix);
+  const uint64_t copy_index =
+      copy_offset != std::string_view::npos ? parse_number(key.substr(copy_offset + kCopySuffix.size()), 10) : 0;
+  key = key.substr(0, copy_offset);
   const bool is_damaged = key.ends_with(kDamagedSuffix);
   if (is_damaged) key.remove_suffix(kDamagedSuffix.size());
   if (key.size() <= kHashPattern.size()) return std::nullopt;
@@ -55,7 +81,8 @@ std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored) {
   key.remove_suffix(suffix.size());
   const Hash128 hash{parse_number(suffix.substr(1, kHexDigitCount), 16),
                      parse_number(suffix.substr(1 + kHexDigitCount), 16)};
-  return BackupObject{std::string(key), stored.size_bytes, hash, is_damaged};
+  const BackupObject object{std::string(key), stored.size_bytes, hash, is_damaged, copy_index};
+  return object.make_stored_key() == stored.key ? std::optional(object) : std::nullopt;
 }
 
 Result<std::vector<std::string>> list_backup_names(ObjectStore& location) {
@@ -74,8 +101,9 @@ std::string make_backup_name(const std::vector<std::string>& names, Timestamp wa
   return fmt::format("{:08}-{:%Y%m%dT%H%M%S}Z-{:04x}", sequence_number, time, static_cast<uint16_t>(random_bits));
 }
 
-Result<std::string> resolve_backup_name(const std::vector<std::string>& names, const std::string& name) {
-  if (name == kLatestBackupName && !names.empty()) return names.back();
+Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
+                                        const std::string& name, ClusterId cluster) {
+  if (name == kLatestBackupName && !names.empty()) return find_latest_backup(location, names, cluster);
   if (std::ranges::count(names, name) > 0) return name;
   return make_error(ErrorCode::kNotFound, "the location has no backup {:?}; see `storylog backup list`", name);
 }
@@ -102,9 +130,9 @@ Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupMan
                     manifest.object_count);
 }
 
-Result<Backup> load_backup(ObjectStore& location, const std::string& name) {
+Result<Backup> load_backup(ObjectStore& location, const std::string& name, ClusterId cluster) {
   const Result<std::vector<std::string>> names = list_backup_names(location);
-  const Result<std::string> resolved_name = names ? resolve_backup_name(*names, name) : names.error();
+  const Result<std::string> resolved_name = names ? resolve_backup_name(location, *names, name, cluster) : names.error();
   if (!resolved_name) return resolved_name.error();
   Result<BackupManifest> manifest = read_backup_manifest(location, *resolved_name);
   Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();
@@ -146,6 +174,27 @@ Result<void> delete_temporary_manifests(ObjectStore& location) {
     if (auto deleted = location.delete_object(object.key); !deleted) return deleted;
   }
   return {};
+}
+
+Result<std::string> write_deletion_intent(ObjectStore& location, uint64_t id, const DeletionIntent& intent) {
+  const std::string key = fmt::format("{}{:016x}", kIntentPrefix, id);
+  if (auto stored = location.put_object(key, seal_record(intent)); !stored) return stored.error();
+  return key;
+}
+
+Result<std::set<std::string>> read_deletion_intents(ObjectStore& location) {
+  const Result<std::vector<ObjectInfo>> objects = location.list_objects(std::string(kIntentPrefix));
+  if (!objects) return objects.error();
+  std::set<std::string> keys;
+  for (const ObjectInfo& object : *objects) {
+    if (object.key.ends_with(kTemporaryKeySuffix)) continue;
+    const Result<DeletionIntent> intent = read_record<DeletionIntent>(location, object.key, object.size_bytes);
+    if (intent) keys.insert(intent->stored_keys.begin(), intent->stored_keys.end());
+    if (intent || intent.error().code == ErrorCode::kNotFound) continue;
+    return make_error(intent.error().code, "{}; if it is damaged, end every `storylog backup delete` and remove it",
+                      intent.error().message);
+  }
+  return keys;
 }
 
 }  // namespace storylog

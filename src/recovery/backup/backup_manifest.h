@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -24,11 +25,12 @@ struct BackupObject {
   uint64_t size_bytes = 0;
   Hash128 hash;
   bool is_damaged = false;  // It failed its own checksum in the archive. Its other blocks may still be readable.
+  uint64_t copy_index = 0;  // Above 0 if the stored keys with lower indexes were in a DeletionIntent.
 
   // Returns the key in the backup location.
   std::string make_stored_key() const;
 
-  STORYLOG_FIELDS((1, key), (2, size_bytes), (3, hash), (4, is_damaged))
+  STORYLOG_FIELDS((1, key), (2, size_bytes), (3, hash), (4, is_damaged), (135, copy_index))
 };
 
 using BackupObjects = std::map<std::string, BackupObject>;  // By their keys in the archive.
@@ -60,6 +62,16 @@ struct BackupManifest {
                   (6, size_bytes), (7, lost_object_count), (8, has_unverified_history), (9, indexes))
 };
 
+// Precedes the deletion of stored objects, and is removed only by its writer, after their deletion. A paused command
+// can still delete those keys at any time, so no backup uses them.
+struct DeletionIntent {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::vector<std::string> stored_keys;
+
+  STORYLOG_FIELDS((1, stored_keys))
+};
+
 struct Backup {
   std::string name;
   BackupManifest manifest;
@@ -73,14 +85,16 @@ std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored);
 Result<std::vector<std::string>> list_backup_names(ObjectStore& location);
 // Returns a name that sorts after all of `names`.
 std::string make_backup_name(const std::vector<std::string>& names, Timestamp wall_time, uint64_t random_bits);
-// Returns the element of `names` that `name`, or kLatestBackupName, stands for, or kNotFound.
-Result<std::string> resolve_backup_name(const std::vector<std::string>& names, const std::string& name);
+// Returns the element of `names` that `name` stands for, or kNotFound. kLatestBackupName stands for the newest backup of
+// `cluster`. If that has none, it stands for the newest of all, provided that all belong to one cluster.
+Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
+                                        const std::string& name, ClusterId cluster);
 
 // Return kDataLoss if the manifest or an index is damaged, and kInvalidArgument if it needs a newer release.
 Result<BackupManifest> read_backup_manifest(ObjectStore& location, const std::string& name);
 Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupManifest& manifest);
-// Also accepts kLatestBackupName.
-Result<Backup> load_backup(ObjectStore& location, const std::string& name);
+// See resolve_backup_name.
+Result<Backup> load_backup(ObjectStore& location, const std::string& name, ClusterId cluster = {});
 
 // Stores the indexes of `backup.objects`, and sets the fields of the manifest that describe them.
 Result<void> write_backup_indexes(ObjectStore& location, Backup& backup);
@@ -89,5 +103,10 @@ Result<void> write_backup_manifest(ObjectStore& location, const Backup& backup);
 Result<void> delete_backup_manifest(ObjectStore& location, const std::string& name);
 // Deletes what interrupted calls of write_backup_manifest have left. Requires that none is running.
 Result<void> delete_temporary_manifests(ObjectStore& location);
+
+// Returns the key of the new object. `id` must be unique.
+Result<std::string> write_deletion_intent(ObjectStore& location, uint64_t id, const DeletionIntent& intent);
+// Returns the stored keys of all deletion intents.
+Result<std::set<std::string>> read_deletion_intents(ObjectStore& location);
 
 }  // namespace storylog

@@ -3,12 +3,9 @@
 #include <mutex>
 
 #include "core/names.h"
-#include "metadata/keys.h"
-#include "metadata/mirror/mirror_objects.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/object_transfer.h"
-#include "recovery/metadata_image.h"
 #include "storage/object_keys.h"
 
 namespace storylog {
@@ -82,20 +79,38 @@ class Restore {
     return compared.has_value();
   }
 
+  // Returns the stored objects that copy_objects would report as damaged, and changes nothing.
+  Result<std::vector<std::string>> list_damaged_keys(ObjectStore& archive) {
+    if (auto listed = list_present_objects(archive); !listed) return listed.error();
+    std::vector<std::string> keys;
+    const auto check_object = [&](const ObjectInfo& listed) -> Result<void> {
+      const BackupObject& object = backup_.objects.at(listed.key);
+      const Result<std::optional<std::string>> content = read_stored_object(location_, object);
+      if (content && *content && compute_hash128(**content) == object.hash) return {};
+      if (has_intact_copy(archive, object)) return {};
+      if (!content) return content.error();
+      const std::scoped_lock lock(mutex_);
+      keys.push_back(object.make_stored_key());
+      return {};
+    };
+    if (auto checked = visit_concurrently(list_backup_objects(backup_.objects), check_object); !checked)
+      return checked.error();
+    std::ranges::sort(keys);
+    return keys;
+  }
+
   Result<void> mark_unfinished() { return replace_markers(restore_owner_); }
   Result<void> mark_finished() { return replace_markers(cluster_owner_); }
 
   // `archive` requires the markers of an unfinished restore.
   Result<RestoredBackup> copy_objects(ObjectStore& archive) {
-    Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
-    if (!listing) return listing.error();
-    for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;
+    if (auto listed = list_present_objects(archive); !listed) return listed.error();
     const auto copy = [&](const ObjectInfo& object) { return copy_object(archive, backup_.objects.at(object.key)); };
     if (auto copied = visit_concurrently(list_backup_objects(backup_.objects), copy); !copied) return copied.error();
     std::ranges::sort(result_.damaged_keys);
     result_.is_finished = result_.damaged_keys.empty() || options_.allows_damage;
     if (!result_.is_finished) return result_;
-    listing = list_all_prefixes(archive);
+    Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
     if (!listing) return listing.error();
     std::erase_if(*listing, [this](const ObjectInfo& object) { return backup_.objects.contains(object.key); });
     const auto delete_object = [&](const ObjectInfo& object) { return archive.delete_object(object.key); };
@@ -106,6 +121,14 @@ class Restore {
  private:
   std::string make_marker_key(const LocationOwner& owner, size_t index) const {
     return owner.make_marker_key(index, members_.size());
+  }
+
+  Result<void> list_present_objects(ObjectStore& archive) {
+    const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
+    if (!listing) return listing.error();
+    present_sizes_.clear();
+    for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;
+    return {};
   }
 
   Result<bool> has_any_segment() const {
@@ -222,6 +245,15 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
     return RestoredBackup{.is_finished = true};
   }
 
+  if (*state == DestinationState::kArchive && !options.allows_damage) {
+    const auto archive = create_partitioned_object_store(std::move(*members), backup.manifest.cluster);
+    Result<std::vector<std::string>> damaged_keys = restore.list_damaged_keys(*archive);
+    if (!damaged_keys) return damaged_keys.error();
+    if (!damaged_keys->empty()) return RestoredBackup{.damaged_keys = std::move(*damaged_keys), .is_unchanged = true};
+    members = create_members(destination, runtime);
+    if (!members) return members.error();
+  }
+
   if (auto marked = restore.mark_unfinished(); !marked) return marked.error();
   const auto archive = create_partitioned_object_store(std::move(*members), restore_owner);
   Result<RestoredBackup> result = restore.copy_objects(*archive);
@@ -232,13 +264,13 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
 
 Result<std::vector<std::string>> list_backup_stories(ObjectStore& location, const Backup& backup) {
   ManifestStore store(location, backup.objects);
-  Result<std::optional<MirrorObject>> mirror = load_mirror(store);
-  if (!mirror) return mirror.error();
-  if (!*mirror)
+  const Result<ArchiveContent> content = load_archive_content(store);
+  if (!content && content.error().code == ErrorCode::kNotFound)
     return make_error(ErrorCode::kDataLoss, "backup {} has no intact snapshot of the metadata", backup.name);
+  if (!content) return content.error();
   std::vector<std::string> paths;
-  for (const StoryRecord& record :
-       MetadataImage(std::move((*mirror)->values)).list_records<StoryRecord>(kStoryPrefix)) {
+  for (const ArchivedStory& story : content->stories) {
+    const StoryRecord& record = story.record;
     if (record.state == StoryState::kActive && !is_registry_path(record.story.path)) paths.push_back(record.story.path);
   }
   return paths;

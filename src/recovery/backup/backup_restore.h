@@ -16,6 +16,7 @@ struct RestoredBackup {
   // Of the stored objects that are missing or damaged, and of which the destination had no intact copy.
   std::vector<std::string> damaged_keys;
   bool is_finished = false;  // False if there are damaged keys without `allows_damage`.
+  bool is_unchanged = false;  // The damage was found before the replacement of an archive began.
 };
 
 // Makes the archive that `destination` names equal to `backup`. Blocks, and only reads `location`. Returns
@@ -27,7 +28,7 @@ struct RestoredBackup {
 Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backup, const ArchiveOptions& destination,
                                       Runtime& runtime, const RestoreOptions& options);
 
-// Returns the paths of the stories that the backup's metadata has, without deleted ones. Blocks.
+// Returns the paths of the stories that a restore yields, without deleted ones. Blocks.
 Result<std::vector<std::string>> list_backup_stories(ObjectStore& location, const Backup& backup);
 
 }  // namespace storylog

@@ -29,13 +29,13 @@ bool has_valid_checksums(const std::string& key, std::string_view content) {
   return unseal_bytes(content, kMaxMetadataBytes).has_value();
 }
 
-Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects, Timestamp wall_time) {
+Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects) {
   ManifestStore store(location, objects);
-  return verify_archive(store, wall_time,
+  return verify_archive(store,
                         {.is_known_intact = [&](const std::string& key) { return !objects.at(key).is_damaged; }});
 }
 
-Result<BackupVerification> verify_backup(ObjectStore& location, const Backup& backup, Timestamp wall_time) {
+Result<BackupVerification> verify_backup(ObjectStore& location, const Backup& backup) {
   std::mutex mutex;
   BackupVerification result;
   BackupObjects intact_objects;
@@ -57,7 +57,7 @@ Result<BackupVerification> verify_backup(ObjectStore& location, const Backup& ba
       });
   if (!read) return read.error();
   std::ranges::sort(result.damaged_keys);
-  Result<ArchiveVerification> report = verify_catalog(location, intact_objects, wall_time);
+  Result<ArchiveVerification> report = verify_catalog(location, intact_objects);
   // Without any intact segment, the damaged keys are all that there is to report.
   if (!report && (result.damaged_keys.empty() || !is_object_lost(report.error()))) return report.error();
   if (report) result.archive = std::move(*report);

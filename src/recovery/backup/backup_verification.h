@@ -13,7 +13,7 @@ SegmentFileId parse_object_file(std::string_view key);
 bool has_valid_checksums(const std::string& key, std::string_view content);
 
 // Runs verify_archive on `objects`, but reads only the tables of those that are not marked as damaged. Blocks.
-Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects, Timestamp wall_time);
+Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects);
 
 struct BackupVerification {
   std::vector<std::string> damaged_keys;  // Of the stored objects that are missing, or differ from their hashes.
@@ -21,7 +21,7 @@ struct BackupVerification {
 };
 
 // Reads every object of `backup` once. Blocks.
-Result<BackupVerification> verify_backup(ObjectStore& location, const Backup& backup, Timestamp wall_time);
+Result<BackupVerification> verify_backup(ObjectStore& location, const Backup& backup);
 
 // Reads the stored copy of `object`, bypassing the page cache. Returns nullopt if it is missing or truncated. Blocks.
 Result<std::optional<std::string>> read_stored_object(ObjectStore& location, const BackupObject& object);

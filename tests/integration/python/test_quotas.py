@@ -121,8 +121,9 @@ def test_sets_and_shows_quotas_through_every_interface(shared_cluster, client, c
 
 def test_deletion_does_not_wait_for_an_event_in_the_future(client, story):
     client.admin().create_story(story.path, acceptance_window=3600)
-    story.append("payload", timestamp=time.time_ns() + 9 * 10**9)
+    timestamp = story.append("payload", timestamp=time.time_ns() + 9_900 * 10**6).timestamp
     client.admin().delete_story(story.path)
+    assert time.time_ns() < timestamp
     with pytest.raises(storylog.ExpiredError):
         story.replay()
     with pytest.raises(storylog.NotFoundError):

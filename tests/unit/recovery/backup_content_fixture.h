@@ -98,7 +98,7 @@ class BackupContentTest : public testing::Test {
     MetadataImage restored = restore_backup();
     EXPECT_EQ(restored.find_record<StoryRecord>(make_story_key(story.path)).value().story.id, story.id);
     EXPECT_EQ(restored.get_catalog_version(story.id).record->extents, extents);
-    const std::vector<ArchivedStory> stories = load_archive_content(store_, make_time(100))->stories;
+    const std::vector<ArchivedStory> stories = load_archive_content(store_)->stories;
     const auto archived =
         std::ranges::find(stories, story.id, [](const ArchivedStory& other) { return other.record.story.id; });
     ASSERT_NE(archived, stories.end());
@@ -114,7 +114,7 @@ class BackupContentTest : public testing::Test {
 
   std::vector<std::string> list_lost_keys() {
     store_metadata();
-    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
+    const Result<ArchiveVerification> report = verify_archive(store_);
     std::vector<std::string> keys;
     for (const ArchiveLoss& loss : report->losses) keys.push_back(loss.object_key.value_or(""));
     return keys;

@@ -343,7 +343,7 @@ class BackupHistoryTest : public testing::Test {
   }
 
   std::string get_verification_error() {
-    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
+    const Result<ArchiveVerification> report = verify_archive(store_);
     return report ? "" : report.error().message;
   }
 

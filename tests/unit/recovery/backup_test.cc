@@ -116,7 +116,7 @@ class BackupTest : public BackupContentTest {
     const Result<Backup> backup = load_backup(location_, name);
     EXPECT_TRUE(backup) << name;
     if (!backup) return {};
-    const Result<BackupVerification> report = verify_backup(location_, *backup, make_time(100));
+    const Result<BackupVerification> report = verify_backup(location_, *backup);
     EXPECT_TRUE(report && report->damaged_keys.empty() && report->archive.losses.empty()) << name;
     Objects objects;
     for (const auto& [key, object] : backup->objects) objects[key] = stored_objects_.at(object.make_stored_key());
@@ -125,7 +125,7 @@ class BackupTest : public BackupContentTest {
 
   ArchivedStory load_story(const Backup& backup) {
     ManifestStore store(location_, backup.objects);
-    return load_archive_content(store, make_time(100))->stories.at(1);
+    return load_archive_content(store)->stories.at(1);
   }
 
   std::string& get_stored_copy(const Backup& backup, const Extent& extent) {
@@ -241,7 +241,7 @@ TEST_F(BackupTest, RewriteBeforeAnyRequestForItsFileLosesNothing) {
       const Backup backup = make_backup().backup;
       EXPECT_THAT(load_story(backup).catalog.extents, ElementsAre(first_, shared));
       ManifestStore store(location_, backup.objects);
-      EXPECT_THAT(verify_archive(store, make_time(100))->losses, IsEmpty()) << request_index << " " << distance;
+      EXPECT_THAT(verify_archive(store)->losses, IsEmpty()) << request_index << " " << distance;
     }
   }
 }
@@ -319,6 +319,20 @@ TEST_F(BackupTest, AbandonedSegmentIsAbsentWithoutLastRestoreAndLostExtent) {
   EXPECT_EQ(read_backup("latest"), store_.get_objects());
 }
 
+// The fault model's limit: the union has the same bytes as two copies of one history whose story was idle meanwhile.
+TEST_F(BackupTest, UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent) {
+  image_.get_values().at(kClusterKey).front() = 3;
+  const Extent abandoned = store_segment(story_, 10, 30);
+  store_snapshot({0, {100}}, 20);
+  image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(40)});
+  ASSERT_TRUE(write_mirror_object(store_, {.position = {0, {150}}, .values = image_.get_values()}));
+  EXPECT_THAT(load_archive_content(store_, {.accepts_unverified_history = false}),
+              FailsWith(ErrorCode::kInvalidArgument, "--unverified-history"));
+  const Backup backup = make_backup().backup;
+  EXPECT_TRUE(backup.manifest.has_unverified_history);
+  EXPECT_THAT(load_story(backup).catalog.extents, ElementsAre(first_, abandoned));
+}
+
 TEST_F(BackupTest, ArchiveThatIsRestoredDuringThePassDoesNotMixWithItsPredecessor) {
   const Objects older_objects = store_.get_objects();
   store_segment(story_, 10, 30);
@@ -353,7 +367,7 @@ TEST_F(BackupTest, ObjectThatIsDamagedInTheArchiveIsReportedAndCopiedAgainAfterI
   ASSERT_EQ(created->losses.size(), 1);
   EXPECT_EQ(created->losses[0].object_key, make_archive_key(first_.file));
   EXPECT_EQ(read_backup_manifest(location_, created->backup.name)->lost_object_count, 1);
-  EXPECT_EQ(verify_backup(location_, created->backup, make_time(100))->archive.losses.size(), 1);
+  EXPECT_EQ(verify_backup(location_, created->backup)->archive.losses.size(), 1);
   EXPECT_EQ(get_stored_copy(created->backup, first_), get_object(first_));
   get_object(first_)[0] ^= 1;
   make_backup();
@@ -369,7 +383,7 @@ TEST_F(BackupTest, VerificationNamesADamagedStoredObjectAndTheNextBackupRepairsI
     if (fault == "table") content[content.size() - 20] ^= 1;
     if (fault == "truncated") content.pop_back();
     if (fault == "missing") stored_objects_.erase(key);
-    const Result<BackupVerification> report = verify_backup(location_, backup, make_time(100));
+    const Result<BackupVerification> report = verify_backup(location_, backup);
     ASSERT_TRUE(report);
     EXPECT_THAT(report->damaged_keys, ElementsAre(key));
     ASSERT_EQ(report->archive.losses.size(), 1);
@@ -396,6 +410,9 @@ TEST_F(BackupTest, InterruptedDeletionLeavesEveryRemainingBackupWhole) {
     for (const std::string& name : *names) read_backup(name);
     ASSERT_TRUE(try_deletion({.kept_count = 1}));
     EXPECT_THAT(*list_backup_names(location_), ElementsAre(kept.name));
+    // The intent of the interrupted call remains, because its requests may still arrive.
+    EXPECT_LE(std::erase_if(stored_objects_, [](const auto& object) { return object.first.starts_with("deletions/"); }),
+              is_finished ? 0 : 1);
     EXPECT_EQ(stored_objects_.size(), kept.objects.size() + 2);
     if (is_finished) break;
   }
@@ -464,7 +481,91 @@ TEST_F(BackupTest, AbandonedLockIsRemovedAfterItsLease) {
   const auto start_time = std::chrono::steady_clock::now();
   EXPECT_TRUE(try_deletion({.lock_lease = kShortLease}));
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, kShortLease);
-  EXPECT_THAT(stored_objects_, IsEmpty());
+  EXPECT_THAT(stored_objects_, ElementsAre(testing::Key("revoked/locks/creation/0000000000000001")));
+}
+
+// Runs `on_pause` before the first request with `method` whose key starts with `prefix`. Renewals fail from then on, as
+// if the process were stopped.
+class PausedStore final : public ObjectStore {
+ public:
+  PausedStore(ObjectStore& store, std::string method, std::string prefix, Task on_pause)
+      : store_(store), method_(std::move(method)), prefix_(std::move(prefix)), on_pause_(std::move(on_pause)) {}
+
+  Result<void> put_object(const std::string& key, std::string_view content) override {
+    if (is_paused_ && key.starts_with("locks/")) return Error{ErrorCode::kUnavailable, "paused"};
+    pause_if_due("put", key);
+    return store_.put_object(key, content);
+  }
+  Result<void> delete_object(const std::string& key) override {
+    pause_if_due("delete", key);
+    return store_.delete_object(key);
+  }
+  Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {
+    return store_.read_object(key, offset, size_bytes);
+  }
+  Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override {
+    return store_.list_objects(prefix);
+  }
+  Result<std::vector<ObjectInfo>> list_tree(const std::string& prefix) override { return store_.list_tree(prefix); }
+
+ private:
+  void pause_if_due(std::string_view method, const std::string& key) {
+    if (method != method_ || !key.starts_with(prefix_)) return;
+    std::call_once(pause_flag_, [this] {
+      is_paused_ = true;
+      on_pause_();
+    });
+  }
+
+  ObjectStore& store_;
+  const std::string method_;
+  const std::string prefix_;
+  const Task on_pause_;
+  std::atomic<bool> is_paused_ = false;
+  std::once_flag pause_flag_;
+};
+
+// The deletion has a longer lease than the creation, so its own clock does not show the pause.
+TEST_F(BackupTest, PausedDeletionRemovesNoObjectOfALaterBackup) {
+  for (const auto& [method, prefix] :
+       {std::pair("delete", "backups/"), std::pair("put", "deletions/"), std::pair("delete", "objects/")}) {
+    stored_objects_.clear();
+    const std::string old_name = make_backup().backup.name;
+    std::string new_name;
+    PausedStore paused(location_, method, prefix, [&] {
+      const Result<CreatedBackup> created = try_backup(/*copies_all=*/false, kShortLease);
+      ASSERT_TRUE(created) << created.error().message;
+      new_name = created->backup.name;
+    });
+    std::ignore = delete_backups(paused, {.names = {old_name}, .random_bits = 1, .lock_lease = 1h});
+    EXPECT_EQ(read_backup(new_name), store_.get_objects()) << prefix;
+    EXPECT_EQ(make_backup().copied_object_count, 0);
+    ASSERT_TRUE(try_deletion({.names = *list_backup_names(location_)}));
+    EXPECT_THAT(*location_.list_tree("objects/"), IsEmpty());
+  }
+}
+
+TEST_F(BackupTest, PausedCreationCommitsNoBackupWhoseObjectsWereDeleted) {
+  PausedStore paused(location_, "put", "backups/", [&] { EXPECT_TRUE(try_deletion({.lock_lease = kShortLease})); });
+  EXPECT_FALSE(create_backup(archive_, paused, {{1}, [] { return make_time(100); }, 1, false, 1h, 0s}));
+  EXPECT_THAT(*list_backup_names(location_), IsEmpty());
+}
+
+TEST_F(BackupTest, LatestNeverSelectsAmongTheBackupsOfOtherClusters) {
+  const std::string name = make_backup().backup.name;
+  EXPECT_EQ(load_backup(location_, "latest", {3})->name, name);
+  EXPECT_THAT(try_deletion({.names = {"latest"}, .cluster = {3}}), FailsWith(ErrorCode::kNotFound, "no backup of"));
+  const std::string other_name = create_backup(archive_, location_, {{2}, [] { return make_time(900); }})->backup.name;
+  EXPECT_EQ(load_backup(location_, "latest", {1})->name, name);
+  EXPECT_EQ(load_backup(location_, "latest", {2})->name, other_name);
+  for (const ClusterId cluster : {ClusterId(), ClusterId{3}})
+    EXPECT_THAT(load_backup(location_, "latest", cluster), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
+  EXPECT_THAT(try_deletion({.names = {"latest"}, .cluster = {1}})->names, ElementsAre(name));
+}
+
+TEST_F(BackupTest, ListsAStoryThatOnlySegmentsName) {
+  store_segment({.id = {3}, .path = "c/newer", .created_at = make_time(101)}, 101, 110);
+  EXPECT_THAT(*list_backup_stories(location_, make_backup().backup), ElementsAre("c/newer", story_.path));
 }
 
 TEST_F(BackupTest, CreationWhoseLockExpiresBeforeTheManifestIsStoredLeavesNoBackup) {
@@ -597,6 +698,16 @@ TEST_F(BackupRestoreTest, DamagedStoredObjectNeedsConsentUnlessTheDestinationHas
   EXPECT_FALSE(find_archive_cluster(destination_, runtime_));
   EXPECT_TRUE(try_restore(older_, {.allows_damage = true})->is_finished);
   EXPECT_EQ(read_destination().at(make_archive_key(first_.file)), get_stored_copy(older_, first_));
+}
+
+TEST_F(BackupRestoreTest, ReplacementByADamagedBackupLeavesTheArchiveUsable) {
+  ASSERT_TRUE(try_restore(older_));
+  get_stored_copy(newer_, second_)[0] ^= 1;
+  const Result<RestoredBackup> refused = try_restore(newer_, {.replaces_archive = true});
+  EXPECT_FALSE(refused->is_finished);
+  EXPECT_EQ(refused->damaged_keys.size(), 1);
+  EXPECT_TRUE(find_archive_cluster(destination_, runtime_));
+  EXPECT_EQ(read_destination(), older_objects_);
 }
 
 TEST_F(BackupRestoreTest, ReplacementKeepsAnObjectThatWasRepairedAfterTheBackup) {

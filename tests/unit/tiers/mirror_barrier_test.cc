@@ -1,0 +1,51 @@
+// No object leaves the archive before the archive's mirror explains its absence.
+#include "recovery/archive_verification.h"
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class StalledMirror : public ArchiveCluster {
+ protected:
+  void set_hung_pool(const std::string& name) {
+    for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = name;
+  }
+
+  void expect_no_loss() {
+    const Result<ArchiveVerification> report = verify_archive(store_);
+    ASSERT_TRUE(report) << report.error().message;
+    EXPECT_THAT(report->losses, testing::IsEmpty());
+  }
+
+  // `remove_events` makes the archived events obsolete.
+  void expect_delayed_deletion(const Task& remove_events) {
+    wait_until_confirmed();
+    const std::string key = get_object_key();
+    simulator_.run_for(options_.archive_grace);
+    set_hung_pool("mirror");
+    remove_events();
+    ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().expired_through >= end_; }, 10min));
+    simulator_.run_for(5 * options_.collect_interval + options_.archive_grace);
+    EXPECT_TRUE(objects_.contains(key));
+    expect_no_loss();
+    set_hung_pool("");
+    EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(key); }));
+    expect_no_loss();
+  }
+};
+
+TEST_F(StalledMirror, DelaysTheDeletionOfAnExpiredObject) {
+  start_and_archive_events({.retention = 3min});
+  expect_delayed_deletion([] {});
+}
+
+TEST_F(StalledMirror, DelaysTheDeletionOfADeletedStorysObject) {
+  start_and_archive_events();
+  expect_delayed_deletion([this] {
+    EXPECT_TRUE(wait_for_result<DeleteStoryRequest::Reply>(
+        [&](auto callback) { session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback); }));
+  });
+}
+
+}  // namespace
+}  // namespace storylog::simulation
