@@ -43,7 +43,8 @@ class ArchivePlanner {
 
  private:
   Result<void> load_stories(bool accepts_unverified_history) {
-    Result<ArchiveContent> content = load_archive_content(store_, {{paths_.begin(), paths_.end()}, {}, accepts_unverified_history});
+    Result<ArchiveContent> content =
+        load_archive_content(store_, {{paths_.begin(), paths_.end()}, {}, accepts_unverified_history});
     if (!content) return content.error();
     known_through_ = content->known_through;
     unknown_ranges_ = std::move(content->unknown_ranges);
@@ -303,7 +304,8 @@ class ArchivePlanner {
 
 Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, const std::vector<std::string>& sources,
                                                           const ReplayOptions& options,
-                                                          const std::optional<TimeBound>& end, Timestamp wall_time, bool accepts_unverified_history) {
+                                                          const std::optional<TimeBound>& end, Timestamp wall_time,
+                                                          bool accepts_unverified_history) {
   const ReadSpecification specification{
       .sources = sources,
       .start = options.start,

@@ -17,6 +17,7 @@ namespace storylog {
 // segment with events if that is later. For the last parameter, see has_unverified_history.
 Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, const std::vector<std::string>& sources,
                                                           const ReplayOptions& options,
-                                                          const std::optional<TimeBound>& end, Timestamp wall_time, bool accepts_unverified_history = true);
+                                                          const std::optional<TimeBound>& end, Timestamp wall_time,
+                                                          bool accepts_unverified_history = true);
 
 }  // namespace storylog

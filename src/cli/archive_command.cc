@@ -50,7 +50,9 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& argume
   if (!options) return options.error();
   if (!arguments.backup_name) return open_archive(*options, runtime);
   Result<std::unique_ptr<ObjectStore>> location = open_backup_location(*options, runtime);
-  Result<Backup> backup = location ? load_backup(**location, *arguments.backup_name, find_configured_cluster(*options, runtime)) : location.error();
+  Result<Backup> backup =
+      location ? load_backup(**location, *arguments.backup_name, find_configured_cluster(*options, runtime))
+               : location.error();
   if (!backup) return backup.error();
   return std::make_unique<BackupStore>(OpenBackup{std::move(*location), std::move(backup->objects)});
 }

@@ -173,7 +173,9 @@ Result<void> LocalCluster::recover_metadata(bool keeps_tokens, bool accepts_unve
 
   bool has_started = false;
   const RecoveryRequest request{
-      .lost_nodes = {.keeps_tokens = keeps_tokens, .accepts_unverified_history = accepts_unverified_history}, .idle_timeout = kRecoveryIdleTimeout, .on_started = [&] {
+      .lost_nodes = {.keeps_tokens = keeps_tokens, .accepts_unverified_history = accepts_unverified_history},
+      .idle_timeout = kRecoveryIdleTimeout,
+      .on_started = [&] {
         has_started = true;
         return supervisor_.launch_nodes(*definition, servers);
       }};

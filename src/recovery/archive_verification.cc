@@ -357,15 +357,15 @@ void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<A
 
 }  // namespace
 
-Result<ArchiveVerification> verify_archive(ObjectStore& store,
-                                           const VerificationOptions& options) {
+Result<ArchiveVerification> verify_archive(ObjectStore& store, const VerificationOptions& options) {
   // The catalogs come first, so that every object that they name is in the listings.
   std::optional<MetadataValues> current_values;
   if (options.list_current_values) {
     if (Result<MetadataValues> values = options.list_current_values()) current_values = std::move(*values);
   }
   const bool checks_etcd = current_values.has_value();
-  Result<ArchiveContent> content = load_archive_content(store, {{}, std::exchange(current_values, {}), options.accepts_unverified_history});
+  Result<ArchiveContent> content =
+      load_archive_content(store, {{}, std::exchange(current_values, {}), options.accepts_unverified_history});
   if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
   Verifier verifier(store, options, checks_etcd && content);
   if (auto verified =

@@ -44,7 +44,6 @@ struct VerificationOptions {
 // them, as after an upload that was never published. Missing or damaged metadata is a loss without ranges, and a range
 // that the cluster has published as lost is none. Blocks. Fails if the store does, and with kNotFound if there are
 // stories but nothing to verify.
-Result<ArchiveVerification> verify_archive(ObjectStore& store,
-                                           const VerificationOptions& options = {});
+Result<ArchiveVerification> verify_archive(ObjectStore& store, const VerificationOptions& options = {});
 
 }  // namespace storylog

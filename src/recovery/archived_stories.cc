@@ -43,7 +43,8 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   std::vector<Extent> published_losses;
   std::ranges::copy_if(catalog.extents, std::back_inserter(published_losses),
                        [](const Extent& extent) { return extent.is_lost && !extent.file; });
-  catalog = rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost, record.retention ? record.expired_through : Timestamp::min());
+  catalog = rebuild_catalog_record(story, std::move(catalog), files, LogState::kLost,
+                                   record.retention ? record.expired_through : Timestamp::min());
   // The segments may be newer than the story's record, and reuse the ids of the events below their id floor.
   record.expired_through = std::max(record.expired_through, catalog.ids_expired_through);
   return {std::move(record), std::move(catalog), archived_through, std::move(published_losses)};

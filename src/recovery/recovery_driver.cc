@@ -88,8 +88,10 @@ void start_recovery(Runtime& runtime, MetadataStore& store, const CallbackScope&
       const LostNodes previous = record.value_or(LostNodes{});
       std::set<std::string> names(previous.names.begin(), previous.names.end());
       names.insert(lost_nodes.names.begin(), lost_nodes.names.end());
-      record = LostNodes{
-          {names.begin(), names.end()}, previous.includes_all || lost_nodes.includes_all, lost_nodes.keeps_tokens, previous.accepts_unverified_history || lost_nodes.accepts_unverified_history};
+      record = LostNodes{{names.begin(), names.end()},
+                         previous.includes_all || lost_nodes.includes_all,
+                         lost_nodes.keeps_tokens,
+                         previous.accepts_unverified_history || lost_nodes.accepts_unverified_history};
       if (serialize(*record) == serialize(previous)) return false;
       transaction.conditions = {make_pending_condition(*stored), {kSealKey, {}}};
       return true;

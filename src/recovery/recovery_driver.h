@@ -65,10 +65,10 @@ class RecoveryDriver {
   Revision claim_;  // Zero unless this driver is the owner.
   Revision observed_heartbeat_;
   MonotonicTime observed_time_;
-  bool is_request_pending_ = false;  // Of handle_tick.
-  Revision seal_;                    // Zero unless the input is sealed.
-  bool has_archive_mirror_ = false;  // `input_` has been offered it.
-  std::string archive_error_;        // Otherwise, why not.
+  bool is_request_pending_ = false;     // Of handle_tick.
+  Revision seal_;                       // Zero unless the input is sealed.
+  bool has_archive_mirror_ = false;     // `input_` has been offered it.
+  std::string archive_error_;           // Otherwise, why not.
   bool is_history_unverified_ = false;  // Of the archive's mirror.
   // If the archive's mirror is unreadable, the position of its last object. A node's mirror from there on replaces it.
   std::optional<MirrorPosition> unread_position_;

@@ -128,7 +128,8 @@ Result<void> require_archived_metadata(const ArchiveOptions& options, Runtime& r
   const Error absence{ErrorCode::kNotFound, "--archive-only needs an archive with a snapshot of the metadata"};
   const Result<MirrorObject> mirror = *archive ? load_archived_metadata(**archive) : absence;
   if (!mirror) return mirror.error().code == ErrorCode::kNotFound ? absence : mirror.error();
-  return !has_unverified_history(*mirror) || accepts_unverified_history ? Result<void>() : make_unverified_history_error();
+  return !has_unverified_history(*mirror) || accepts_unverified_history ? Result<void>()
+                                                                        : make_unverified_history_error();
 }
 
 }  // namespace
@@ -140,7 +141,8 @@ Result<RecoveryOutcome> run_recovery(const ServerOptions& options, const Recover
       create_etcd_store(runtime, runtime.get_tcp_network(), options.etcd);
   if (!store) return store.error();
   if (request.lost_nodes.includes_all) {
-    if (auto found = require_archived_metadata(options.archive, runtime, request.lost_nodes.accepts_unverified_history); !found)
+    if (auto found = require_archived_metadata(options.archive, runtime, request.lost_nodes.accepts_unverified_history);
+        !found)
       return found.error();
   }
   // An archive that is not initialized may simply never have been used. If it was, the recovery waits for it.

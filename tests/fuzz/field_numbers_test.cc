@@ -32,10 +32,11 @@ namespace {
 using serialization::kIsInstance;
 
 // The structs that no struct of src/schema contains.
-using OtherTypes = boost::mp11::mp_list<ReadPosition, CursorExtension, SavedTimeRecord, BalancerLease, ArchiveRecord,
-                                        EmptyTailList, FileSummary, ArchiveScrubState, ClusterRecord, MirrorObject,
-                                        NodeReport, ReportHeader, LostNodes, RecoverySeal, RecoveryProgress,
-                                        RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent>;
+using OtherTypes =
+    boost::mp11::mp_list<ReadPosition, CursorExtension, SavedTimeRecord, BalancerLease, ArchiveRecord, EmptyTailList,
+                         FileSummary, ArchiveScrubState, ClusterRecord, MirrorObject, NodeReport, ReportHeader,
+                         LostNodes, RecoverySeal, RecoveryProgress, RecordedEpochs, SegmentFileTable, SegmentIndex,
+                         BackupManifest, BackupIndex, DeletionIntent>;
 
 // Has one line for each struct: its name, its method, its fields, and the encoding of a value that follows from the
 // field numbers. A nested struct is empty in that value, since it has its own line.

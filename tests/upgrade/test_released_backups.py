@@ -25,7 +25,8 @@ def test_copy_of_a_released_archive_is_restored_only_as_an_unverified_history(na
         files.extractall(released)
     released_replays = json.loads((released / RECORD_FILE_NAME).read_text())["replays"]
     archived_replays = {
-        story: replay_archive(released / "archive", story, "--unverified-history", expected_status=0).records for story in released_replays
+        story: replay_archive(released / "archive", story, "--unverified-history", expected_status=0).records
+        for story in released_replays
     }
     assert any(len(records) > 1 for records in archived_replays.values())
     location = BackupLocation.in_directory(tmp_path / "backup", archive)

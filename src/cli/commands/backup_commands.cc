@@ -108,8 +108,7 @@ Result<ExitStatus> run_list(const BackupContext& context) {
 Result<ExitStatus> run_verify(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
   const Result<Backup> backup = load_backup(location, arguments.name, find_configured_cluster(options, runtime));
-  const Result<BackupVerification> result =
-      backup ? verify_backup(location, *backup) : backup.error();
+  const Result<BackupVerification> result = backup ? verify_backup(location, *backup) : backup.error();
   if (!result) return result.error();
   const ArchiveVerification& report = result->archive;
   write_damaged_keys(result->damaged_keys, output);
@@ -148,12 +147,13 @@ Result<ExitStatus> run_restore(const BackupContext& context) {
                   {"damaged_object_count", result->damaged_keys.size()},
                   {"finished", result->is_finished}});
   if (!result->is_finished) {
-    return output.report_error(make_error(ErrorCode::kDataLoss,
-                                          "{}, because {} stored objects are missing or damaged; repeat the command with "
-                                          "another backup, or with --allow-damage",
-                                          result->is_unchanged ? "the archive was left unchanged" : "the restore is unfinished",
-                                          result->damaged_keys.size()),
-                               summary);
+    return output.report_error(
+        make_error(ErrorCode::kDataLoss,
+                   "{}, because {} stored objects are missing or damaged; repeat the command with "
+                   "another backup, or with --allow-damage",
+                   result->is_unchanged ? "the archive was left unchanged" : "the restore is unfinished",
+                   result->damaged_keys.size()),
+        summary);
   }
   for (const std::string& path : *paths) output.write_result({{"story", path}}, path);
   output.write_result(summary,

@@ -78,7 +78,8 @@ ExitStatus run_stop(const LocalArguments& arguments, Output& output) {
 }
 
 ExitStatus run_recover(const LocalArguments& arguments, Output& output) {
-  const Result<void> result = local::LocalCluster(arguments.directory).recover_metadata(arguments.keeps_tokens, arguments.accepts_unverified_history);
+  const Result<void> result = local::LocalCluster(arguments.directory)
+                                  .recover_metadata(arguments.keeps_tokens, arguments.accepts_unverified_history);
   if (!result) return output.report_error(result.error());
   output.write_result({{"finished", true}}, "etcd is recovered. `storylog local start` starts the cluster.");
   return ExitStatus::kSuccess;

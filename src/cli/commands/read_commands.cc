@@ -110,7 +110,8 @@ ExitStatus run_archive_replay(const ArchiveReplayArguments& arguments, Output& o
   LinuxRuntime runtime;
   const Result<std::unique_ptr<ObjectStore>> store = open_archive(arguments.archive, runtime);
   if (!store) return report_archive_error(store.error(), output);
-  const auto scan = start_archive_replay(**store, arguments.sources, *options, end, runtime.get_wall_time(), arguments.archive.accepts_unverified_history);
+  const auto scan = start_archive_replay(**store, arguments.sources, *options, end, runtime.get_wall_time(),
+                                         arguments.archive.accepts_unverified_history);
   return scan ? write_batches(PrefetchingReader(**scan), false, output) : output.report_error(scan.error());
 }
 

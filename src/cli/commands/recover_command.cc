@@ -61,8 +61,7 @@ ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output
   }
   const Duration idle_timeout = options->etcd.user.empty() ? kIdleTimeout : kAuthenticatedIdleTimeout;
   const Result<RecoveryOutcome> outcome =
-      run_recovery(*options, {.lost_nodes = arguments.lost_nodes,
-                              .idle_timeout = idle_timeout});
+      run_recovery(*options, {.lost_nodes = arguments.lost_nodes, .idle_timeout = idle_timeout});
   if (!outcome) return output.report_error(outcome.error());
   const std::vector<std::string> missing_nodes = outcome->progress.value_or(RecoveryProgress{}).missing_nodes;
   json::object result = {{"finished", !outcome->progress},

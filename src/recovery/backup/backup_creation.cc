@@ -106,7 +106,8 @@ class BackupPass {
     if (!listing) return listing.error();
     for (const ObjectInfo& stored : *listing) {
       const std::optional<BackupObject> object = parse_stored_key(stored);
-      if (object && !object->is_damaged && !deletable_keys_.contains(stored.key)) stored_objects_.emplace(object->key, *object);
+      if (object && !object->is_damaged && !deletable_keys_.contains(stored.key))
+        stored_objects_.emplace(object->key, *object);
     }
     return {};
   }
@@ -180,7 +181,7 @@ class BackupPass {
       return {};
     }
     BackupObject object{listed.key, listed.size_bytes, compute_hash128(*content),
-                              !has_valid_checksums(listed.key, *content)};
+                        !has_valid_checksums(listed.key, *content)};
     while (deletable_keys_.contains(object.make_stored_key())) ++object.copy_index;
     if (auto stored = location_.put_object(object.make_stored_key(), *content); !stored) return stored;
     const std::scoped_lock lock(mutex_);
@@ -210,9 +211,7 @@ class BackupPass {
     return Error{ErrorCode::kUnavailable, "the archive was recovered, restored or rolled back during the backup"};
   }
 
-  Result<ArchiveVerification> check_completeness() {
-    return verify_catalog(location_, result_.backup.objects);
-  }
+  Result<ArchiveVerification> check_completeness() { return verify_catalog(location_, result_.backup.objects); }
 
   // A file that has expired during the pass, or that the archive has lost, may be in the location already. Its id is
   // random, so that is the same file in any history. Returns whether it added an object.

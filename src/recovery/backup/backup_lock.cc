@@ -106,7 +106,8 @@ Result<bool> BackupLock::poll_holder(const std::string& key, std::optional<Obser
   } else if (observation->content == *content) {
     if (read_time - observation->time < lease_) return false;
     // The temporary object of an interrupted put has no holder of its own.
-    Result<void> deleted = get_final_key(key) == key ? location_.put_object(make_revocation_key(key), "\n") : Result<void>();
+    Result<void> deleted =
+        get_final_key(key) == key ? location_.put_object(make_revocation_key(key), "\n") : Result<void>();
     if (deleted) deleted = location_.delete_object(key);
     return deleted ? Result<bool>(true) : deleted.error();
   } else if (kind_ == Kind::kDeletion) {

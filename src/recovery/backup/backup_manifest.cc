@@ -38,17 +38,18 @@ Result<Record> read_record(ObjectStore& location, const std::string& key, uint64
   return make_error(record.error().code, "cannot read {}: {}", key, record.error().message);
 }
 
-Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<std::string>& names, ClusterId cluster) {
+Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<std::string>& names,
+                                       ClusterId cluster) {
   std::map<ClusterId, std::string> latest_names;
-  for (auto name = names.rbegin(); name != names.rend(); ++name) {
-    const Result<BackupManifest> manifest = read_backup_manifest(location, *name);
+  for (size_t index = names.size(); index-- > 0;) {
+    const Result<BackupManifest> manifest = read_backup_manifest(location, names[index]);
     if (!manifest && !latest_names.empty() && manifest.error().code == ErrorCode::kNotFound) continue;
     if (!manifest) {
       return make_error(manifest.error().code, "the latest backup is unknown, so give a name: {}",
                         manifest.error().message);
     }
-    if (manifest->cluster == cluster) return *name;
-    latest_names.try_emplace(manifest->cluster, *name);
+    if (manifest->cluster == cluster) return names[index];
+    latest_names.try_emplace(manifest->cluster, names[index]);
   }
   if (latest_names.size() == 1) return latest_names.begin()->second;
   std::string candidates;
@@ -62,7 +63,8 @@ Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<
 
 std::string BackupObject::make_stored_key() const {
   return fmt::format("{}{}.{:016x}{:016x}{}{}", kStoredObjectPrefix, key, hash.high, hash.low,
-                     is_damaged ? kDamagedSuffix : "", copy_index > 0 ? fmt::format("{}{}", kCopySuffix, copy_index) : "");
+                     is_damaged ? kDamagedSuffix : "",
+                     copy_index > 0 ? fmt::format("{}{}", kCopySuffix, copy_index) : "");
 }
 
 std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored) {
@@ -132,7 +134,8 @@ Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupMan
 
 Result<Backup> load_backup(ObjectStore& location, const std::string& name, ClusterId cluster) {
   const Result<std::vector<std::string>> names = list_backup_names(location);
-  const Result<std::string> resolved_name = names ? resolve_backup_name(location, *names, name, cluster) : names.error();
+  const Result<std::string> resolved_name =
+      names ? resolve_backup_name(location, *names, name, cluster) : names.error();
   if (!resolved_name) return resolved_name.error();
   Result<BackupManifest> manifest = read_backup_manifest(location, *resolved_name);
   Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();

@@ -85,8 +85,8 @@ std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored);
 Result<std::vector<std::string>> list_backup_names(ObjectStore& location);
 // Returns a name that sorts after all of `names`.
 std::string make_backup_name(const std::vector<std::string>& names, Timestamp wall_time, uint64_t random_bits);
-// Returns the element of `names` that `name` stands for, or kNotFound. kLatestBackupName stands for the newest backup of
-// `cluster`. If that has none, it stands for the newest of all, provided that all belong to one cluster.
+// Returns the element of `names` that `name` stands for, or kNotFound. kLatestBackupName stands for the newest backup
+// of `cluster`. If that has none, it stands for the newest of all, provided that all belong to one cluster.
 Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
                                         const std::string& name, ClusterId cluster);
 

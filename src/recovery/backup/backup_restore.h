@@ -15,7 +15,7 @@ struct RestoredBackup {
   uint64_t copied_bytes = 0;
   // Of the stored objects that are missing or damaged, and of which the destination had no intact copy.
   std::vector<std::string> damaged_keys;
-  bool is_finished = false;  // False if there are damaged keys without `allows_damage`.
+  bool is_finished = false;   // False if there are damaged keys without `allows_damage`.
   bool is_unchanged = false;  // The damage was found before the replacement of an archive began.
 };
 

@@ -42,8 +42,9 @@ TEST_F(StalledMirror, DelaysTheDeletionOfAnExpiredObject) {
 TEST_F(StalledMirror, DelaysTheDeletionOfADeletedStorysObject) {
   start_and_archive_events();
   expect_delayed_deletion([this] {
-    EXPECT_TRUE(wait_for_result<DeleteStoryRequest::Reply>(
-        [&](auto callback) { session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback); }));
+    EXPECT_TRUE(wait_for_result<DeleteStoryRequest::Reply>([&](auto callback) {
+      session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback);
+    }));
   });
 }
 
