@@ -37,7 +37,10 @@ class Archive {
   void store_file(SegmentFileDraft draft, const Callback<EncodedFile>& callback);
   void restore_file(const EncodedFile& file, const Callback<void>& callback);
   // Yields the concatenation of `ranges` of the extent's file. A missing or truncated object is kDataLoss.
-  void read_ranges(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
+  // Nearby ranges share a request, and the requests are concurrent.
+  void read_ranges(const Extent& extent, const std::vector<ByteRange>& ranges, const Callback<std::string>& callback);
+  // Returns when a request of read_ranges last succeeded.
+  MonotonicTime get_last_read_time() const { return last_read_time_; }
   void read_summary(const Extent& extent, const Callback<FileSummary>& callback);
   // Yields the summary's copy of a manifest.
   void read_manifest_copy(const Extent& extent, const Callback<std::string>& callback);
@@ -62,6 +65,7 @@ class Archive {
   }
   template <typename T, typename Job>
   void run_upload(Job job, const Callback<T>& callback);
+  void read_range_group(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
   void handle_failure(const Error& error);
 
   Runtime& runtime_;
@@ -70,6 +74,7 @@ class Archive {
   LruCache<SegmentFileId, RewrittenFilePointer> rewritten_files_;
   std::optional<Error> upload_error_;
   MonotonicTime last_upload_time_;
+  MonotonicTime last_read_time_ = MonotonicTime::min();
   MonotonicTime next_log_time_;
   size_t running_upload_count_ = 0;
   std::unique_ptr<WorkerPool> read_pool_;

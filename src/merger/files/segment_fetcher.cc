@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration kPeerReadTimeout = 2s;
 constexpr size_t kSaturatedFetchCount = 64;
+constexpr size_t kSaturatedArchiveFetchCount = 384;
 constexpr uint64_t kMaxEventLoopVerifyBytes = 16 * kKiB;
 constexpr DiskId kArchiveSource;
 
@@ -79,7 +80,9 @@ void SegmentFetcher::fetch_manifest(StoryId story, const Extent& extent, Callbac
                          DecodeThread::kEventLoop);
 }
 
-bool SegmentFetcher::is_saturated() const { return pending_fetch_count_ >= kSaturatedFetchCount; }
+bool SegmentFetcher::is_saturated(bool uses_archive) const {
+  return uses_archive ? archive_fetch_count_ >= kSaturatedArchiveFetchCount : merged_fetch_count_ >= kSaturatedFetchCount;
+}
 
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
                                  DecodeThread thread, Callback<void> callback) {
@@ -88,9 +91,10 @@ void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ra
   std::ranges::sort(sources, {}, [this](DiskId disk) {
     return std::tuple(disk == context_.self.disk, directory_.is_live(disk), disk);
   });
-  ++pending_fetch_count_;
-  auto on_finished = [this, callback = std::move(callback)](const Result<void>& result) {
-    --pending_fetch_count_;
+  size_t& pending_count = extent.is_archived() ? archive_fetch_count_ : merged_fetch_count_;
+  ++pending_count;
+  auto on_finished = [&pending_count, callback = std::move(callback)](const Result<void>& result) {
+    --pending_count;
     callback(result);
   };
   read_next_copy(std::make_shared<Fetch>(

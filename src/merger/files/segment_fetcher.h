@@ -48,7 +48,8 @@ class SegmentFetcher {
   void fetch_manifest(StoryId story, const Extent& extent, Callback<Manifest> callback);
 
   // Returns whether so many fetches are pending that a read-ahead would only delay those that a reader waits for.
-  bool is_saturated() const;
+  bool is_saturated(bool uses_archive) const;
+  WorkerPool& get_decode_pool() { return *decode_pool_; }
 
  private:
   using Decoder = std::function<Result<void>(std::string)>;
@@ -66,7 +67,8 @@ class SegmentFetcher {
   MergerDirectory& directory_;
   LocalFileStore& local_files_;
   Archive& archive_;
-  size_t pending_fetch_count_ = 0;
+  size_t merged_fetch_count_ = 0;  // Of those that are pending.
+  size_t archive_fetch_count_ = 0;
   std::unique_ptr<WorkerPool> decode_pool_;
 };
 

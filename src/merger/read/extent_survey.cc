@@ -16,11 +16,12 @@ constexpr uint64_t kMaxScannedSegmentBytes = 16 * kKiB;
 class Surveyor : public std::enable_shared_from_this<Surveyor> {
  public:
   Surveyor(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-           MonotonicTime deadline, Callback<ExtentSurvey> callback)
+           MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback)
       : tiers_(tiers),
         request_(request),
         freshness_(freshness),
         deadline_(deadline),
+        readable_from_(readable_from),
         callback_(std::move(callback)),
         survey_{.end = std::min(request.end, record.merged_through), .run_table = encode_run_table({})} {
     add_extents(record.extents);
@@ -55,6 +56,11 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
            (!is_empty_filter(request_.filter) && request_.selection.mode != SelectionMode::kOperationIds);
   }
 
+  bool must_visit(const Extent& extent) const {
+    if (extent.level > 0 && !extent.excludes_loss) return true;
+    return extent.end > readable_from_ && (needs_segment_table(extent) || (extent.level > 0 && uses_run_tables()));
+  }
+
   void add_extents(std::span<const Extent> extents) {
     for (const Extent& extent : extents) {
       const Timestamp start = std::max(extent.start, request_.position.timestamp);
@@ -62,7 +68,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       if (extent.is_lost) survey_.reported_times.add_range(start, start + 1ns);
       if (request_.tier && (request_.tier == Tier::kArchive) != extent.is_archived()) {
         survey_.reported_times.add_range(start, extent.end);
-      } else if (needs_segment_table(extent) || (extent.level > 0 && (uses_run_tables() || !extent.excludes_loss))) {
+      } else if (must_visit(extent)) {
         pending_extents_.emplace(extent.start, extent);
       } else {
         survey_.unlisted_times.add_range(start, extent.end);
@@ -130,6 +136,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   const ReadTierRequest request_;
   const Freshness freshness_;
   const MonotonicTime deadline_;
+  const Timestamp readable_from_;
   Callback<ExtentSurvey> callback_;
   ExtentSurvey survey_;
   std::map<Timestamp, Extent> pending_extents_;     // By start.
@@ -139,8 +146,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
 }  // namespace
 
 void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                    MonotonicTime deadline, Callback<ExtentSurvey> callback) {
-  std::make_shared<Surveyor>(tiers, request, record, freshness, deadline, std::move(callback))->start_round();
+                    MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback) {
+  std::make_shared<Surveyor>(tiers, request, record, freshness, deadline, readable_from, std::move(callback))->start_round();
 }
 
 }  // namespace storylog

@@ -20,7 +20,8 @@ struct ExtentSurvey {
 
 // Surveys the request's range, or a prefix that is not empty if that takes until `deadline` or has very many runs.
 // Requires that `record` has the request's position. With Freshness::kCurrent, unreadable extents are unlisted times.
+// The extents below `readable_from` stay unlisted, except for manifests that may list a loss.
 void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                    MonotonicTime deadline, Callback<ExtentSurvey> callback);
+                    MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback);
 
 }  // namespace storylog

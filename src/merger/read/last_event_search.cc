@@ -14,7 +14,7 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
   void continue_before(Timestamp start) {
     if (has_enough_events()) return callback_(start);
     request_.end = search_.candidate_times.find_previous_end(start);
-    if (request_.end <= request_.position.timestamp || tiers_.get_monotonic_time() >= search_.deadline)
+    if (request_.end <= std::max(request_.position.timestamp, search_.readable_from) || tiers_.get_monotonic_time() >= search_.deadline)
       return callback_(request_.position.timestamp);
     if (!reads_.empty()) return count_last_read();
     tiers_.locator.list_segments(
@@ -35,12 +35,12 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
     const auto self = shared_from_this();
     if (!extent_.file || request_.end <= extent_.empty_through)
       return tiers_.runtime.post_task([self] { self->continue_before(self->extent_.start); });
-    const auto on_loaded = [self](const Result<SegmentCache::SegmentPointer>& segment) {
-      segment ? self->count_segment((*segment)->index) : self->handle_failure(segment.error(), self->extent_.start);
+    const auto on_loaded = [self](const Result<SegmentCache::IndexPointer>& index) {
+      index ? self->count_segment(**index) : self->handle_failure(index.error(), self->extent_.start);
     };
-    if (const SegmentCache::SegmentPointer cached = segments_.find_segment(extent_))
+    if (const SegmentCache::IndexPointer cached = segments_.find_index(extent_))
       return tiers_.runtime.post_task([on_loaded, cached] { on_loaded(cached); });
-    segments_.load_segment(request_.story, extent_, on_loaded);
+    segments_.load_index(request_.story, extent_, on_loaded);
   }
 
   void count_segment(const SegmentIndex& index) {
@@ -73,7 +73,7 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
       self->event_count_ += *count;
       self->continue_before(std::min(start, self->request_.end));
     };
-    tiers_.fetcher.fetch_ranges<size_t>(extent_, read.ranges, count_events, on_counted);
+    segments_.get_blocks().decode_blocks<size_t>(extent_, read, count_events, on_counted);
   }
 
   void handle_failure(const Error& error, Timestamp start) {

@@ -14,9 +14,11 @@ struct LastEventSearch {
   TimeSet candidate_times;                   // They contain every matching event.
   Freshness freshness = Freshness::kCached;  // With kCurrent, an unreadable part counts as empty.
   MonotonicTime deadline;
+  Timestamp readable_from;  // No extent below it is read.
 };
 
-// Yields a lower bound on the timestamps of the selected events. After the deadline, that is the request's position.
+// Yields a lower bound on the timestamps of the selected events. At the deadline or at `readable_from`, that is the
+// request's position.
 void find_start_of_last_events(Tiers& tiers, SegmentCache& segments, LastEventSearch search,
                                Callback<Timestamp> callback);
 

@@ -3,14 +3,10 @@
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/read/last_event_search.h"
-#include "merger/read/read_slots.h"
 
 namespace storylog {
 namespace {
 
-// Running plans share the disks and the workers, so a higher limit would let all of them outlast their callers.
-constexpr size_t kMaxRunningCount = 32;
-constexpr size_t kMaxQueuedCount = 1024;
 // Well below a client's timeout. Work that would take longer is divided over several pages.
 constexpr Duration kMaxPlanningDuration = 1s;
 
@@ -18,88 +14,57 @@ void add_times(TimeSet& target, const TimeSet& source, Timestamp min_time = Time
   for (const auto& [end, start] : source.get_starts_by_end()) target.add_range(std::max(start, min_time), end);
 }
 
-// Returns whether the newest cached record proves that the plan for the last events reads only merged segments.
-bool has_last_events_in_merged_tier(Catalog& catalog, const ReadTierRequest& request) {
-  if (request.selection.mode != SelectionMode::kLast || !is_empty_filter(request.filter) ||
-      request.includes_lost_ranges || request.tier)
-    return false;
-  const CatalogRecordPointer record = catalog.find_newest_record(request.story);
-  if (!record) return false;
-  uint64_t event_count = 0;  // After the last archived extent.
-  for (const Extent& extent : find_extents_from(record->extents, request.position.timestamp)) {
+// Returns the end of the last archived extent in the request's range, or its position.
+Timestamp find_merged_start(const ReadTierRequest& request, const CatalogRecord& record) {
+  Timestamp start = request.position.timestamp;
+  for (const Extent& extent : find_extents_from(record.extents, start)) {
     if (extent.start >= request.end) break;
-    if (extent.level > 0 && !extent.excludes_loss) return false;  // survey_extents reads this manifest.
-    if (extent.file && extent.is_archived()) {
-      event_count = 0;
-    } else if (extent.file && extent.end <= request.end) {
-      event_count += extent.event_count;
-    }
+    if (extent.level > 0 && !extent.excludes_loss) return request.end;  // Only this manifest lists its lost ranges.
+    if (extent.file && extent.is_archived()) start = extent.end;
   }
-  return event_count >= request.selection.last_count;
-}
-
-// The plan of an id lookup comes from the id index, wherever the events are.
-bool may_use_archive(Catalog& catalog, const ReadTierRequest& request) {
-  return request.selection.mode != SelectionMode::kOperationIds &&
-         starts_in_archive(catalog, request.story, request.position.timestamp, request.end) &&
-         !has_last_events_in_merged_tier(catalog, request);
+  return start;
 }
 
 }  // namespace
+
+bool starts_in_archive(const CatalogRecord& record, TimeRange range) {
+  if (range.start >= range.end) return false;
+  for (const Extent& extent : find_extents_from(record.extents, range.start)) {
+    if (extent.start >= range.end) break;
+    if (extent.file) return extent.is_archived();
+  }
+  return false;
+}
 
 bool ScanPlanner::needs_plan(const ReadTierRequest& request) {
   return request.selection.mode != SelectionMode::kAll || !is_empty_filter(request.filter);
 }
 
-void ScanPlanner::plan_scan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback) {
-  if (queued_plans_.size() >= kMaxQueuedCount) start_plans();  // Rejects the overdue plans.
-  if (queued_plans_.size() >= kMaxQueuedCount) {
-    return post_result(tiers_.runtime, callback,
-                       make_error(ErrorCode::kOverloaded, "{} tier reads wait for a plan", queued_plans_.size()));
-  }
-  queued_plans_.push_back({request, callback, tiers_.get_monotonic_time(), may_use_archive(tiers_.catalog, request)});
-  start_plans();
+bool ScanPlanner::needs_archive(const ReadTierRequest& request, const CatalogRecord& record) {
+  // The plan of an id lookup comes from the id index, wherever the events are.
+  if (request.selection.mode == SelectionMode::kOperationIds) return false;
+  if (request.selection.mode != SelectionMode::kLast)
+    return starts_in_archive(record, {request.position.timestamp, request.end});
+  const Timestamp merged_start = find_merged_start(request, record);
+  return merged_start > request.position.timestamp && merged_start >= std::min(request.end, record.merged_through);
 }
 
-void ScanPlanner::start_plans() {
-  if (queued_plans_.empty()) return;
-  ReadSlots slots(kMaxRunningCount);
-  // A running plan may have found that its segments have moved to the archive.
-  for (const ReadTierRequest& request : running_requests_) slots.add_read(may_use_archive(tiers_.catalog, request));
-  for (auto next = queued_plans_.begin(); next != queued_plans_.end();) {
-    const auto queued = next++;
-    const bool is_overdue = tiers_.get_monotonic_time() - queued->queued_at > kMaxReadQueueDelay;
-    if (!is_overdue && !slots.has_free_slot(queued->uses_archive)) continue;
-    const QueuedPlan plan = std::move(*queued);
-    queued_plans_.erase(queued);
-    if (!is_overdue) {
-      slots.add_read(plan.uses_archive);
-      start_plan(plan.request, plan.callback);
-      continue;
-    }
-    post_result(tiers_.runtime, plan.callback,
-                make_error(ErrorCode::kOverloaded, "the tier read waited more than {} for a plan", kMaxReadQueueDelay));
-  }
-}
-
-void ScanPlanner::start_plan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback) {
-  const auto running = running_requests_.insert(running_requests_.end(), request);
-  const auto on_planned = [this, running, callback](const Result<ScanPlanPointer>& plan) {
-    running_requests_.erase(running);
-    start_plans();
+void ScanPlanner::plan_scan(const ReadTierRequest& request, bool may_read_archive,
+                            const Callback<PlanOutcome>& callback) {
+  const auto on_repeated = [callback](const Result<PlanOutcome>& outcome) {
     // Only a scan can confirm that a range has expired or is lost.
-    callback(plan || is_retryable(plan.error().code) ? plan : ScanPlanPointer());
+    callback(outcome || is_retryable(outcome.error().code) ? outcome : PlanOutcome());
   };
-  start_attempt(request, Freshness::kCached, [this, request, on_planned](const Result<ScanPlanPointer>& plan) {
-    plan ? on_planned(plan) : start_attempt(request, Freshness::kCurrent, on_planned);
+  start_attempt(request, may_read_archive, Freshness::kCached, [=, this](const Result<PlanOutcome>& outcome) {
+    outcome ? callback(outcome) : start_attempt(request, may_read_archive, Freshness::kCurrent, on_repeated);
   });
 }
 
-void ScanPlanner::start_attempt(const ReadTierRequest& request, Freshness freshness,
-                                const Callback<ScanPlanPointer>& callback) {
+void ScanPlanner::start_attempt(const ReadTierRequest& request, bool may_read_archive, Freshness freshness,
+                                const Callback<PlanOutcome>& callback) {
   const auto attempt = std::make_shared<Attempt>(
       Attempt{request, freshness, tiers_.get_monotonic_time() + kMaxPlanningDuration, callback});
-  tiers_.catalog.read_record(request.story, freshness, [this, attempt](const Result<CatalogRecordPointer>& result) {
+  tiers_.catalog.read_record(request.story, freshness, [=, this](const Result<CatalogRecordPointer>& result) {
     if (!result) return attempt->callback(result.error());
     const CatalogRecord& record = **result;
     const bool has_selection = attempt->request.selection.mode != SelectionMode::kAll;
@@ -107,9 +72,13 @@ void ScanPlanner::start_attempt(const ReadTierRequest& request, Freshness freshn
     // Manifests precede segments, and the scan itself applies a filter to the run table of a segment.
     if (extents.empty() || attempt->request.position.timestamp < record.expired_through ||
         (!has_selection && extents.front().level == 0))
-      return attempt->callback(ScanPlanPointer());
+      return attempt->callback(PlanOutcome());
+    if (!may_read_archive && needs_archive(attempt->request, record))
+      return attempt->callback(PlanOutcome{.needs_archive = true});
+    if (!may_read_archive && attempt->request.selection.mode == SelectionMode::kLast)
+      attempt->readable_from = find_merged_start(attempt->request, record);
     attempt->plan.record = *result;
-    survey_extents(tiers_, attempt->request, record, attempt->freshness, attempt->deadline,
+    survey_extents(tiers_, attempt->request, record, attempt->freshness, attempt->deadline, attempt->readable_from,
                    [this, attempt](const Result<ExtentSurvey>& survey) {
                      survey ? find_targets(attempt, *survey) : attempt->callback(survey.error());
                    });
@@ -144,12 +113,13 @@ void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentSurvey
   for (const RunSpan& span : runs->spans) matching_times.add_range(span.start, span.end);
   const auto on_start_found = [attempt, &targets, matching_times](const Result<Timestamp>& start) {
     if (!start) return attempt->callback(start.error());
+    if (*start < attempt->readable_from) return attempt->callback(PlanOutcome{.needs_archive = true});
     add_times(targets.times, matching_times, *start);
     finish_plan(*attempt);
   };
   if (request.selection.mode != SelectionMode::kLast) return on_start_found(request.position.timestamp);
   find_start_of_last_events(
-      tiers_, segments_, {request, std::move(matching_times), attempt->freshness, attempt->deadline}, on_start_found);
+      tiers_, segments_, {request, std::move(matching_times), attempt->freshness, attempt->deadline, attempt->readable_from}, on_start_found);
 }
 
 void ScanPlanner::finish_plan(Attempt& attempt) {
@@ -157,7 +127,7 @@ void ScanPlanner::finish_plan(Attempt& attempt) {
   ScanPlan& plan = attempt.plan;
   plan.times = plan.targets.times;
   for (const RunSpan& span : plan.targets.runs.spans) plan.times.add_range(span.start, span.end);
-  attempt.callback(std::make_shared<const ScanPlan>(std::move(plan)));
+  attempt.callback(PlanOutcome{std::make_shared<const ScanPlan>(std::move(plan))});
 }
 
 }  // namespace storylog

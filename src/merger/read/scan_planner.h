@@ -1,6 +1,5 @@
 #pragma once
 
-#include <list>
 #include <memory>
 
 #include "merger/read/extent_survey.h"
@@ -20,9 +19,13 @@ struct ScanPlan {
 };
 using ScanPlanPointer = std::shared_ptr<const ScanPlan>;
 
-// A request that has been queued for longer is refused. Its caller has asked another merger or timed out, and serving
-// it would delay the remaining requests as long.
-constexpr Duration kMaxReadQueueDelay = 1s;
+struct PlanOutcome {
+  ScanPlanPointer plan;        // Null if the scan should read its whole range.
+  bool needs_archive = false;  // There is no plan yet, because it would have had to read the archive.
+};
+
+// Returns whether `record` locates the first events of `range` in the archive.
+bool starts_in_archive(const CatalogRecord& record, TimeRange range);
 
 // Plans the scans that have a filter or a selection, from the id index, the run tables and the segment indexes.
 class ScanPlanner {
@@ -30,36 +33,28 @@ class ScanPlanner {
   ScanPlanner(Tiers& tiers, SegmentCache& segments) : tiers_(tiers), segments_(segments) {}
 
   static bool needs_plan(const ReadTierRequest& request);
-  // Yields null if the scan should read its whole range.
-  void plan_scan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback);
+  // Returns false if a plan without the archive is worth an attempt.
+  static bool needs_archive(const ReadTierRequest& request, const CatalogRecord& record);
+  void plan_scan(const ReadTierRequest& request, bool may_read_archive, const Callback<PlanOutcome>& callback);
 
  private:
   struct Attempt {
     ReadTierRequest request;
     Freshness freshness;
     MonotonicTime deadline;
-    Callback<ScanPlanPointer> callback;
+    Callback<PlanOutcome> callback;
     ScanPlan plan;
+    Timestamp readable_from;  // The attempt reads no extent below it.
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
 
-  struct QueuedPlan {
-    ReadTierRequest request;
-    Callback<ScanPlanPointer> callback;
-    MonotonicTime queued_at;
-    bool uses_archive = false;  // See ReadSlots.
-  };
-
-  void start_plans();
-  void start_plan(const ReadTierRequest& request, const Callback<ScanPlanPointer>& callback);
-  void start_attempt(const ReadTierRequest& request, Freshness freshness, const Callback<ScanPlanPointer>& callback);
+  void start_attempt(const ReadTierRequest& request, bool may_read_archive, Freshness freshness,
+                     const Callback<PlanOutcome>& callback);
   void find_targets(const AttemptPointer& attempt, const ExtentSurvey& survey);
   static void finish_plan(Attempt& attempt);
 
   Tiers& tiers_;
   SegmentCache& segments_;
-  std::list<QueuedPlan> queued_plans_;
-  std::list<ReadTierRequest> running_requests_;
 };
 
 }  // namespace storylog

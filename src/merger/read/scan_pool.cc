@@ -1,149 +1,126 @@
 #include "merger/read/scan_pool.h"
 
 #include "core/coverage.h"
-#include "core/serialization.h"
-#include "merger/read/read_slots.h"
 #include "merger/read/record_refresher.h"
 #include "runtime/post_result.h"
 
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxRunningCallCount = 32;
-constexpr size_t kMaxQueuedCallCount = 2048;
+// Merged reads share the disks and the workers, and archive reads mostly wait.
+constexpr size_t kMergedSlotCount = 32;
+constexpr size_t kArchiveSlotCount = 96;
+constexpr size_t kMaxQueuedCallCount = 4096;
 constexpr size_t kMaxIdleScanCount = 512;
 constexpr size_t kMaxIdleBytes = 256 * kMiB;
 constexpr Duration kIdleTimeout = 10s;
-constexpr size_t kMaxRetryCount = 256;
 constexpr int kMaxAttemptCount = 4;
-
-std::string make_request_key(ReadTierRequest request) {
-  request.max_bytes = 0;
-  return serialize(request);
-}
+constexpr Duration kMaxProgressAge = 1s;
+// After this time, a running read may be the only one that hangs.
+constexpr Duration kMaxVouchedRunDuration = 3s;
 
 }  // namespace
 
 ScanPool::ScanPool(Tiers& tiers)
-    : tiers_(tiers), segments_(tiers.fetcher), eviction_timer_(tiers.runtime, 1s, [this] { evict_idle_scans(); }) {}
-
-// A retry that started again would add load, and would never get a page that takes longer than an attempt.
-void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback) {
-  const MonotonicTime now = tiers_.get_monotonic_time();
-  const auto [entry, is_new] = pending_requests_.try_emplace(make_request_key(request), PendingRequest{now});
-  if (!is_new) {
-    PendingRequest& pending = entry->second;
-    if (now - pending.arrival_time < kMaxReadQueueDelay) return serve_request(std::move(request), std::move(callback));
-    if (pending.retries.size() < kMaxRetryCount) return pending.retries.push_back(std::move(callback));
-    return post_result(tiers_.runtime, std::move(callback),
-                       make_error(ErrorCode::kOverloaded, "{} tier reads wait for the same page", kMaxRetryCount));
-  }
-  auto on_page = [this, entry = entry, position = request.position,
-                  callback = std::move(callback)](const Result<TierPage>& page) {
-    const auto pending = pending_requests_.extract(entry);
-    callback(page);
-    // The range may have reached the tier before a retry arrived.
-    const bool may_be_outdated = page ? page->next_position == position : page.error().code == ErrorCode::kNotFound;
-    for (const Callback<TierPage>& retry : pending.mapped().retries)
-      may_be_outdated ? retry(Error{ErrorCode::kUnavailable, "the range was not in the tier"}) : retry(page);
-  };
-  serve_request(std::move(request), std::move(on_page));
-}
+    : tiers_(tiers),
+      segments_(tiers.fetcher),
+      merged_plans_(tiers.runtime, kMergedSlotCount, kMaxQueuedCallCount),
+      archive_plans_(tiers.runtime, kArchiveSlotCount, kMaxQueuedCallCount),
+      merged_scans_(tiers.runtime, kMergedSlotCount, kMaxQueuedCallCount),
+      archive_scans_(tiers.runtime, kArchiveSlotCount, kMaxQueuedCallCount),
+      eviction_timer_(tiers.runtime, 1s, [this] {
+        evict_idle_scans();
+        for (FairQueue* queue : {&merged_plans_, &archive_plans_, &merged_scans_, &archive_scans_})
+          queue->remove_abandoned_reads();
+      }) {}
 
 // The wait for a catalog record occupies no slot, so that it does not delay the stories whose records are cached.
-void ScanPool::serve_request(ReadTierRequest request, Callback<TierPage> callback) {
+void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback, ReadTicketPointer ticket) {
   const CatalogRecordPointer cached = tiers_.catalog.find_newest_record(request.story);
   // A selection can omit more events if its plan covers the whole range.
   const bool needs_whole_range =
       request.selection.mode != SelectionMode::kAll && find_idle_scan(request) == idle_scans_.end();
-  if (cached && cached->merged_through > (needs_whole_range ? request.end - 1ns : request.position.timestamp))
-    return plan_call(std::move(request), std::move(callback));
-  if (refresh_count_ >= kMaxQueuedCallCount) {
+  const bool is_cached =
+      cached && cached->merged_through > (needs_whole_range ? request.end - 1ns : request.position.timestamp);
+  if (!is_cached && refresh_count_ >= kMaxQueuedCallCount) {
     return post_result(tiers_.runtime, std::move(callback),
                        make_error(ErrorCode::kOverloaded, "{} tier reads wait for the catalog", refresh_count_));
   }
+  const auto call = calls_.insert(calls_.end(), {std::move(request), std::move(callback), std::move(ticket)});
+  if (is_cached) return plan_call(call);
   ++refresh_count_;
-  const auto on_refreshed = [=, this, callback = std::move(callback)](const Result<CatalogRecordPointer>& record) {
+  refresh_catalog_record(tiers_, call->request.story, [this, call](const Result<CatalogRecordPointer>& record) {
     --refresh_count_;
-    if (!record) return callback(record.error());
-    const bool is_published =
-        request.position.timestamp < std::max((*record)->merged_through, (*record)->expired_through);
-    is_published ? plan_call(request, callback)
-                 : callback(TierPage{.next_position = request.position, .record = *record});
-  };
-  refresh_catalog_record(tiers_, request.story, on_refreshed);
-}
-
-void ScanPool::plan_call(ReadTierRequest request, Callback<TierPage> callback) {
-  if (!ScanPlanner::needs_plan(request)) return queue_call(std::move(request), nullptr, std::move(callback));
-  if (const auto idle = find_idle_scan(request); idle != idle_scans_.end())
-    return queue_call(std::move(request), idle->scan->get_plan(), std::move(callback));
-  // Planning occupies no slot of a call, because an id holder may need one to answer it.
-  planner_.plan_scan(request, [this, request, callback = std::move(callback)](const Result<ScanPlanPointer>& plan) {
-    plan ? queue_call(request, *plan, callback) : callback(plan.error());
+    if (!record) return finish_call(call, record.error());
+    const StoryPosition& position = call->request.position;
+    const bool is_published = position.timestamp < std::max((*record)->merged_through, (*record)->expired_through);
+    is_published ? plan_call(call) : finish_call(call, TierPage{.next_position = position, .record = *record});
   });
 }
 
-void ScanPool::queue_call(ReadTierRequest request, ScanPlanPointer plan, Callback<TierPage> callback) {
-  reject_overdue_calls();
-  if (queued_calls_.size() >= kMaxQueuedCallCount) {
-    return post_result(tiers_.runtime, std::move(callback),
-                       make_error(ErrorCode::kOverloaded, "{} tier reads are queued", queued_calls_.size()));
+bool ScanPool::is_making_progress(const ReadTicket& ticket) const {
+  if (ticket.queue == nullptr) return false;
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  const bool uses_archive = ticket.queue == &archive_plans_ || ticket.queue == &archive_scans_;
+  const bool has_archive_progress = uses_archive && tiers_.archive.get_last_read_time() > now - kMaxProgressAge;
+  if (ticket.start_time) return has_archive_progress && now - *ticket.start_time < kMaxVouchedRunDuration;
+  return has_archive_progress || ticket.queue->get_last_success_time() > now - kMaxProgressAge;
+}
+
+void ScanPool::plan_call(CallIterator call) {
+  if (!ScanPlanner::needs_plan(call->request)) return queue_scan(call);
+  if (const auto idle = find_idle_scan(call->request); idle != idle_scans_.end()) {
+    call->plan = idle->scan->get_plan();
+    return queue_scan(call);
   }
-  queued_calls_.push_back(
-      {std::move(request), std::move(callback), tiers_.runtime.get_monotonic_time(), std::move(plan)});
-  classify_call(queued_calls_.back());
+  const CatalogRecordPointer record = tiers_.catalog.find_newest_record(call->request.story);
+  queue_plan(call, record && ScanPlanner::needs_archive(call->request, *record));
+}
+
+void ScanPool::queue_plan(CallIterator call, bool uses_archive) {
+  const auto on_planned = [this, call](const Result<PlanOutcome>& outcome) {
+    call->ticket->queue->release_slot(*call->ticket, outcome.has_value());
+    if (!outcome) return finish_call(call, outcome.error());
+    if (outcome->needs_archive) return queue_plan(call, true);
+    call->plan = outcome->plan;
+    queue_scan(call);
+  };
+  (uses_archive ? archive_plans_ : merged_plans_).request_slot(call->ticket, [=, this](const Result<void>& slot) {
+    slot ? planner_.plan_scan(call->request, uses_archive, on_planned) : finish_call(call, slot.error());
+  });
+}
+
+void ScanPool::queue_scan(CallIterator call) {
+  FairQueue& queue = select_scan_queue(*call);
   // A page that has been read ahead needs no I/O, so it does not wait for the calls that do.
-  const auto idle = find_idle_scan(queued_calls_.back().request);
-  if (idle != idle_scans_.end() && idle->scan->has_page()) start_call(std::prev(queued_calls_.end()));
-  start_calls();
-}
-
-void ScanPool::classify_call(Call& call) {
-  const Timestamp start = call.request.position.timestamp;
-  call.uses_archive = starts_in_archive(tiers_.catalog, call.request.story,
-                                        call.plan ? call.plan->times.find_next_time(start) : start, call.request.end);
-}
-
-void ScanPool::reject_overdue_calls() {
-  const MonotonicTime now = tiers_.runtime.get_monotonic_time();
-  while (!queued_calls_.empty() && now - queued_calls_.front().queued_at > kMaxReadQueueDelay) {
-    STORYLOG_COVER("merger.read_shed");
-    post_result(tiers_.runtime, std::move(queued_calls_.front().callback),
-                make_error(ErrorCode::kOverloaded, "the tier read was queued for more than {}", kMaxReadQueueDelay));
-    queued_calls_.pop_front();
+  if (const auto idle = find_idle_scan(call->request); idle != idle_scans_.end() && idle->scan->has_page()) {
+    queue.force_slot(*call->ticket);
+    return start_scan(call);
   }
+  queue.request_slot(call->ticket, [this, call](const Result<void>& slot) {
+    slot ? start_scan(call) : finish_call(call, slot.error());
+  });
 }
 
-void ScanPool::start_calls() {
-  reject_overdue_calls();
-  ReadSlots slots(kMaxRunningCallCount);
-  for (const Call& call : running_calls_) slots.add_read(call.uses_archive);
-  for (auto next = queued_calls_.begin(); next != queued_calls_.end();) {
-    const auto call = next++;
-    if (!slots.has_free_slot(call->uses_archive)) continue;
-    slots.add_read(call->uses_archive);
-    start_call(call);
+FairQueue& ScanPool::select_scan_queue(const Call& call) {
+  const CatalogRecordPointer record = tiers_.catalog.find_newest_record(call.request.story);
+  const Timestamp position = call.request.position.timestamp;
+  const Timestamp start = call.plan ? call.plan->times.find_next_time(position) : position;
+  return record && starts_in_archive(*record, {start, call.request.end}) ? archive_scans_ : merged_scans_;
+}
+
+void ScanPool::start_scan(CallIterator call) {
+  if (const auto idle = find_idle_scan(call->request); idle != idle_scans_.end()) {
+    call->scan = std::move(idle->scan);
+    idle_scans_.erase(idle);
+  } else {
+    call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, Freshness::kCached);
   }
-}
-
-void ScanPool::start_call(CallIterator call) {
-  running_calls_.splice(running_calls_.end(), queued_calls_, call);
-  call->scan = acquire_scan(call->request, call->plan);
   attempt_call(call);
 }
 
 std::list<ScanPool::IdleScan>::iterator ScanPool::find_idle_scan(const ReadTierRequest& request) {
   return std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) { return entry.scan->can_serve(request); });
-}
-
-std::unique_ptr<TierScan> ScanPool::acquire_scan(const ReadTierRequest& request, const ScanPlanPointer& plan) {
-  const auto idle = find_idle_scan(request);
-  if (idle == idle_scans_.end())
-    return std::make_unique<TierScan>(tiers_, segments_, request, plan, Freshness::kCached);
-  std::unique_ptr<TierScan> scan = std::move(idle->scan);
-  idle_scans_.erase(idle);
-  return scan;
 }
 
 void ScanPool::attempt_call(CallIterator call) {
@@ -155,8 +132,10 @@ void ScanPool::restart_call(CallIterator call, Freshness freshness) {
   call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, freshness);
   attempt_call(call);
   // The refreshed record may show that the segment has moved to the archive.
-  classify_call(*call);
-  start_calls();
+  if (FairQueue& queue = select_scan_queue(*call); &queue != call->ticket->queue) {
+    call->ticket->queue->release_slot(*call->ticket, /*has_succeeded=*/false);
+    queue.force_slot(*call->ticket);
+  }
 }
 
 void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
@@ -185,10 +164,14 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     idle_scans_.push_front({std::move(call->scan), tiers_.runtime.get_monotonic_time()});
     evict_idle_scans();
   }
+  call->ticket->queue->release_slot(*call->ticket, page.has_value());
+  finish_call(call, std::move(page));
+}
+
+void ScanPool::finish_call(CallIterator call, Result<TierPage> page) {
   const Callback<TierPage> callback = std::move(call->callback);
-  running_calls_.erase(call);
+  calls_.erase(call);
   callback(std::move(page));
-  start_calls();
 }
 
 void ScanPool::evict_idle_scans() {

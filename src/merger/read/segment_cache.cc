@@ -1,17 +1,22 @@
 #include "merger/read/segment_cache.h"
 
-#include "storage/segment/segment_reader.h"
-
 namespace storylog {
 namespace {
 
-constexpr size_t kCapacityBytes = 64 * kMiB;
+constexpr size_t kCapacityBytes = 128 * kMiB;
 constexpr size_t kMaxWholeSegmentBytes = 16 * kKiB;
+// A second request to the archive takes longer than the transfer of this many times as much.
+constexpr size_t kArchiveSizeFactor = 8;
 
-size_t estimate_memory_bytes(const CachedSegment& segment, const Extent& extent) {
+struct SegmentTail {
+  SegmentCache::IndexPointer index;
+  std::string bytes;
+};
+
+size_t estimate_memory_bytes(const SegmentIndex& index, const Extent& extent) {
   constexpr size_t kEntryOverheadBytes = 400;
-  size_t size_bytes = kEntryOverheadBytes + segment.bytes.size() + extent.index_size_bytes;
-  for (const RowGroup& row_group : segment.index.row_groups) {
+  size_t size_bytes = kEntryOverheadBytes + extent.index_size_bytes;
+  for (const RowGroup& row_group : index.row_groups) {
     size_bytes += sizeof(row_group) + row_group.blocks.size() * sizeof(SegmentBlock);
   }
   return size_bytes;
@@ -19,33 +24,38 @@ size_t estimate_memory_bytes(const CachedSegment& segment, const Extent& extent)
 
 }  // namespace
 
-SegmentCache::SegmentCache(SegmentFetcher& fetcher) : fetcher_(fetcher), segments_(kCapacityBytes) {}
+SegmentCache::SegmentCache(SegmentFetcher& fetcher) : fetcher_(fetcher), blocks_(fetcher), indexes_(kCapacityBytes) {}
 
-SegmentCache::SegmentPointer SegmentCache::find_segment(const Extent& extent) {
-  const SegmentPointer* segment = segments_.find({extent.file, extent.bytes.offset});
-  return segment != nullptr ? *segment : nullptr;
+bool SegmentCache::is_fetched_whole(const Extent& extent) {
+  return extent.bytes.size_bytes <= kMaxWholeSegmentBytes * (extent.is_archived() ? kArchiveSizeFactor : 1);
 }
 
-void SegmentCache::load_segment(StoryId story, const Extent& extent, Callback<SegmentPointer> callback) {
+SegmentCache::IndexPointer SegmentCache::find_index(const Extent& extent) {
+  const IndexPointer* index = indexes_.find({extent.file, extent.bytes.offset});
+  return index != nullptr ? *index : nullptr;
+}
+
+void SegmentCache::load_index(StoryId story, const Extent& extent, Callback<IndexPointer> callback) {
   loads_.join_request({extent.file, extent.bytes.offset},
-                      std::bind_front(&SegmentCache::fetch_segment, this, story, extent), std::move(callback));
+                      std::bind_front(&SegmentCache::fetch_index, this, story, extent), std::move(callback));
 }
 
-void SegmentCache::fetch_segment(StoryId story, const Extent& extent, const Callback<SegmentPointer>& callback) {
-  const bool is_small = extent.bytes.size_bytes <= kMaxWholeSegmentBytes;
-  const auto decode = [story, extent, is_small](std::string bytes) -> Result<SegmentPointer> {
+void SegmentCache::fetch_index(StoryId story, const Extent& extent, const Callback<IndexPointer>& callback) {
+  const bool is_whole = is_fetched_whole(extent);
+  const auto decode = [story, extent](std::string bytes) -> Result<SegmentTail> {
     Result<SegmentIndex> index = decode_segment_index(bytes, story, extent);
     if (!index) return index.error();
-    return std::make_shared<const CachedSegment>(CachedSegment{std::move(*index), is_small ? std::move(bytes) : ""});
+    return SegmentTail{std::make_shared<const SegmentIndex>(std::move(*index)), std::move(bytes)};
   };
-  const auto on_loaded = [this, extent, callback](const Result<SegmentPointer>& segment) {
-    if (segment)
-      segments_.insert({extent.file, extent.bytes.offset}, *segment, estimate_memory_bytes(**segment, extent));
-    callback(segment);
+  const auto on_loaded = [this, extent, is_whole, callback](const Result<SegmentTail>& tail) {
+    if (!tail) return callback(tail.error());
+    indexes_.insert({extent.file, extent.bytes.offset}, tail->index, estimate_memory_bytes(*tail->index, extent));
+    if (is_whole) blocks_.add_segment(extent, *tail->index, tail->bytes);
+    callback(tail->index);
   };
-  fetcher_.fetch_ranges<SegmentPointer>(extent,
-                                        {is_small ? ByteRange{0, extent.bytes.size_bytes} : get_index_range(extent)},
-                                        decode, on_loaded, is_small ? DecodeThread::kEventLoop : DecodeThread::kWorker);
+  fetcher_.fetch_ranges<SegmentTail>(extent,
+                                     {is_whole ? ByteRange{0, extent.bytes.size_bytes} : get_index_range(extent)},
+                                     decode, on_loaded, is_whole ? DecodeThread::kEventLoop : DecodeThread::kWorker);
 }
 
 }  // namespace storylog

@@ -1,42 +1,38 @@
 #pragma once
 
 #include <memory>
-#include <string>
 #include <utility>
 
-#include "core/lru_cache.h"
-#include "merger/files/segment_fetcher.h"
-#include "runtime/request_coalescer.h"
-#include "storage/segment/segment_index.h"
+#include "merger/read/block_cache.h"
 
 namespace storylog {
 
-struct CachedSegment {
-  SegmentIndex index;
-  std::string bytes;  // All of a small segment, otherwise empty. Its blocks are not verified.
-};
-
-// Keeps the indexes of recently read segments, and small segments whole. Concurrent, hedged and repeated reads share
-// one fetch, so a read that timed out finds its work done when it is retried.
+// Keeps the indexes of recently read segments. Concurrent, hedged and repeated reads share one fetch, so a read that
+// timed out finds its work done when it is retried.
 class SegmentCache {
  public:
-  using SegmentPointer = std::shared_ptr<const CachedSegment>;
+  using IndexPointer = std::shared_ptr<const SegmentIndex>;
 
   explicit SegmentCache(SegmentFetcher& fetcher);
 
-  // Returns null if the segment is not cached.
-  SegmentPointer find_segment(const Extent& extent);
+  // Returns whether load_index fetches the whole segment, and adds its blocks to the block cache.
+  static bool is_fetched_whole(const Extent& extent);
+
+  // Returns null if the index is not cached.
+  IndexPointer find_index(const Extent& extent);
   // Fails like SegmentFetcher::fetch_ranges.
-  void load_segment(StoryId story, const Extent& extent, Callback<SegmentPointer> callback);
+  void load_index(StoryId story, const Extent& extent, Callback<IndexPointer> callback);
+  BlockCache& get_blocks() { return blocks_; }
 
  private:
   using Key = std::pair<SegmentFileId, uint64_t>;  // The file and the offset.
 
-  void fetch_segment(StoryId story, const Extent& extent, const Callback<SegmentPointer>& callback);
+  void fetch_index(StoryId story, const Extent& extent, const Callback<IndexPointer>& callback);
 
   SegmentFetcher& fetcher_;
-  LruCache<Key, SegmentPointer> segments_;
-  RequestCoalescer<Key, SegmentPointer> loads_;
+  BlockCache blocks_;
+  LruCache<Key, IndexPointer> indexes_;
+  RequestCoalescer<Key, IndexPointer> loads_;
 };
 
 }  // namespace storylog

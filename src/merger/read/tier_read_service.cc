@@ -26,7 +26,7 @@ Result<void> validate_request(const ReadTierRequest& request) {
 }  // namespace
 
 TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber& scrubber)
-    : tiers_(tiers), scans_(scans), scrubber_(scrubber), tail_probe_(tiers) {
+    : tiers_(tiers), requests_(tiers.runtime, scans, std::bind_front(&TierReadService::send_page, this)), scrubber_(scrubber), tail_probe_(tiers) {
   tiers.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
   tiers.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
 }
@@ -34,7 +34,11 @@ TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber&
 void TierReadService::read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder) {
   if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
   if (request.position.timestamp >= request.end) return responder.send_reply({request.position});
-  scans_.read_page(request, [this, request, responder](const Result<TierPage>& page) {
+  requests_.add_request(request, responder);
+}
+
+void TierReadService::send_page(const ReadTierRequest& request, const Result<TierPage>& page,
+                                const Responder<ReadTierReply>& responder) {
     if (!page && page.error().code == ErrorCode::kDataLoss)
       scrubber_.inspect_position(request.story, request.position.timestamp);
     if (!page) return responder.send_error(page.error());
@@ -48,7 +52,6 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
                               page->record->ids_expired_through};
     if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
     responder.send_reply(reply, page->records);
-  });
 }
 
 void TierReadService::read_empty_tail(const ReadTierRequest& request, const ReadTierReply& reply,

@@ -2,7 +2,7 @@
 
 #include "merger/maintenance/archive_scrubber.h"
 #include "merger/read/empty_tail_probe.h"
-#include "merger/read/scan_pool.h"
+#include "merger/read/page_request_table.h"
 
 namespace storylog {
 
@@ -13,13 +13,15 @@ class TierReadService {
 
  private:
   void read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder);
+  void send_page(const ReadTierRequest& request, const Result<TierPage>& page,
+                 const Responder<ReadTierReply>& responder);
   void read_empty_tail(const ReadTierRequest& request, const ReadTierReply& reply,
                        const Responder<ReadTierReply>& responder);
   void report_watermarks(const GetWatermarksRequest& request, const Responder<TierWatermarks>& responder);
   TierWatermarks get_watermarks(const CatalogRecord& record) const;
 
   Tiers& tiers_;
-  ScanPool& scans_;
+  PageRequestTable requests_;
   ArchiveScrubber& scrubber_;
   EmptyTailProbe tail_probe_;
 };

@@ -31,17 +31,6 @@ Result<ReadContent> make_content(const BlockRead& read, std::string bytes, const
   return ReadContent{.records = std::move(*records)};
 }
 
-// Returns nothing if the blocks must be fetched, which includes the case that the cached copy is damaged.
-std::optional<ReadContent> read_without_io(const BlockRead& read, const CachedSegment* segment,
-                                           const SegmentQuery& query, bool keeps_blocks) {
-  if (read.ranges.empty()) return ReadContent();
-  if (segment->bytes.empty() || read.record_bytes > kMaxEventLoopDecodeBytes) return std::nullopt;
-  std::string bytes;
-  for (const ByteRange& range : read.ranges) bytes.append(get_section(segment->bytes, range));
-  Result<ReadContent> content = make_content(read, std::move(bytes), query, keeps_blocks);
-  return content ? std::optional(std::move(*content)) : std::nullopt;
-}
-
 }  // namespace
 
 TierScan::TierScan(Tiers& tiers, SegmentCache& cache, ReadTierRequest request, ScanPlanPointer plan,
@@ -84,7 +73,7 @@ size_t TierScan::get_buffered_bytes() const {
 
 // The read-ahead of hundreds of idle scans would also delay repairs, which share the fetcher.
 size_t TierScan::get_usable_window_size() const {
-  if (!tiers_.fetcher.is_saturated()) return window_size_;
+  if (!tiers_.fetcher.is_saturated(reads_archive_)) return window_size_;
   return callback_ ? 1 : 0;
 }
 
@@ -180,35 +169,35 @@ void TierScan::load_index(const std::shared_ptr<PendingSegment>& segment) {
     segment->plan = std::vector{BlockRead{std::min(extent.end, end_)}};
     return;
   }
-  if (const SegmentCache::SegmentPointer cached = cache_.find_segment(extent)) return plan_reads(segment, cached);
-  cache_.load_segment(request_.story, extent,
-                      scope_.bind([this, segment](const Result<SegmentCache::SegmentPointer>& cached) {
-                        plan_reads(segment, cached);
-                        advance_pipeline();
-                      }));
+  reads_archive_ = extent.is_archived();
+  if (const SegmentCache::IndexPointer index = cache_.find_index(extent)) return plan_reads(segment, index);
+  cache_.load_index(request_.story, extent,
+                    scope_.bind([this, segment](const Result<SegmentCache::IndexPointer>& index) {
+                      plan_reads(segment, index);
+                      advance_pipeline();
+                    }));
 }
 
 void TierScan::plan_reads(const std::shared_ptr<PendingSegment>& segment,
-                          const Result<SegmentCache::SegmentPointer>& cached) {
-  if (!cached) {
-    segment->plan = cached.error();
+                          const Result<SegmentCache::IndexPointer>& index) {
+  if (!index) {
+    segment->plan = index.error();
     return;
   }
-  segment->cached = *cached;
-  std::vector<BlockRead> reads = plan_block_reads((*cached)->index, *segment->query);
-  if (!should_read_run_table((*cached)->index, *segment->query, reads)) {
+  std::vector<BlockRead> reads = plan_block_reads(**index, *segment->query);
+  if (SegmentCache::is_fetched_whole(segment->extent) || !should_read_run_table(**index, *segment->query, reads)) {
     segment->plan = std::move(reads);
     return;
   }
   STORYLOG_COVER("merger.run_table_filtered");
-  const auto plan_with_table = [cached = *cached, query = segment->query](const std::string& table) {
-    return plan_run_reads(cached->index, *query, table);
+  const auto plan_with_table = [index = *index, query = segment->query](const std::string& table) {
+    return plan_run_reads(*index, *query, table);
   };
   const auto on_planned = [this, segment, reads = std::move(reads)](const Result<std::vector<BlockRead>>& run_reads) {
     segment->plan = run_reads ? *run_reads : reads;
     advance_pipeline();
   };
-  tiers_.fetcher.fetch_ranges<std::vector<BlockRead>>(segment->extent, {(*cached)->index.run_table}, plan_with_table,
+  tiers_.fetcher.fetch_ranges<std::vector<BlockRead>>(segment->extent, {(*index)->run_table}, plan_with_table,
                                                       scope_.bind(on_planned));
 }
 
@@ -222,11 +211,19 @@ void TierScan::queue_planned_reads() {
     }
     for (BlockRead& blocks : *plan) {
       reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, segments_.front()->query, std::move(blocks)}));
-      PendingRead& read = *reads_.back();
-      read.content =
-          read_without_io(read.blocks, segments_.front()->cached.get(), *read.query, request_.requests_blocks);
+      reads_.back()->content = read_without_io(*reads_.back());
     }
   }
+}
+
+// Returns nothing if the blocks must be fetched, or are worth a worker's job.
+std::optional<ReadContent> TierScan::read_without_io(const PendingRead& read) {
+  if (read.blocks.ranges.empty()) return ReadContent();
+  if (read.blocks.record_bytes > kMaxEventLoopDecodeBytes) return std::nullopt;
+  std::optional<std::string> bytes = cache_.get_blocks().find_blocks(read.extent, read.blocks);
+  if (!bytes) return std::nullopt;
+  Result<ReadContent> content = make_content(read.blocks, std::move(*bytes), *read.query, request_.requests_blocks);
+  return content ? std::optional(std::move(*content)) : std::nullopt;
 }
 
 void TierScan::start_reads() {
@@ -262,9 +259,14 @@ void TierScan::start_reads() {
     auto decode = [blocks = read->blocks, query = read->query, keeps_blocks](std::string bytes) {
       return make_content(blocks, std::move(bytes), *query, keeps_blocks);
     };
-    tiers_.fetcher.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode),
-                                             scope_.bind(on_fetched),
-                                             keeps_blocks ? DecodeThread::kEventLoop : DecodeThread::kWorker);
+    // A bulk replay would only evict the blocks that other reads share.
+    if (keeps_blocks && !SegmentCache::is_fetched_whole(read->extent)) {
+      tiers_.fetcher.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode),
+                                               scope_.bind(on_fetched), DecodeThread::kEventLoop);
+    } else {
+      cache_.get_blocks().decode_blocks<ReadContent>(read->extent, read->blocks, std::move(decode),
+                                                     scope_.bind(on_fetched));
+    }
   }
 }
 

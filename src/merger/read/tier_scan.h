@@ -61,7 +61,6 @@ class TierScan {
     Extent extent;
     QueryPointer query;
     std::optional<Result<std::vector<BlockRead>>> plan;
-    SegmentCache::SegmentPointer cached;
   };
   struct PendingRead {
     Extent extent;
@@ -82,10 +81,11 @@ class TierScan {
   // Advances to the next time that the plan needs.
   void skip_unplanned_times();
   void load_index(const std::shared_ptr<PendingSegment>& segment);
-  void plan_reads(const std::shared_ptr<PendingSegment>& segment, const Result<SegmentCache::SegmentPointer>& cached);
+  void plan_reads(const std::shared_ptr<PendingSegment>& segment, const Result<SegmentCache::IndexPointer>& index);
   // Returns false if every id of a lookup that may lie in [start, end) has been found.
   bool may_need_range(Timestamp start, Timestamp end) const;
   void queue_planned_reads();
+  std::optional<ReadContent> read_without_io(const PendingRead& read);
   void start_reads();
   // Fetches the parts that the current window of an oversized read needs.
   void fetch_window(const std::shared_ptr<PendingRead>& read, const Callback<ReadContent>& callback);
@@ -106,6 +106,7 @@ class TierScan {
   CatalogRecordPointer record_;
   Timestamp located_through_;
   bool is_locating_ = false;
+  bool reads_archive_ = false;  // Of the last segment that was started.
   std::deque<PendingSegment> located_segments_;
   std::deque<std::shared_ptr<PendingSegment>> segments_;
   std::deque<std::shared_ptr<PendingRead>> reads_;

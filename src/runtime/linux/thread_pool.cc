@@ -8,11 +8,17 @@
 #include "runtime/linux/background_thread.h"
 
 namespace storylog::io {
+namespace {
+
+constexpr size_t kMaxInitialThreadCount = 16;
+
+}  // namespace
 
 ThreadPool::ThreadPool(EventLoop& loop, std::string_view name, size_t thread_count, bool allows_inline_jobs)
     : loop_(loop),
       name_(name),
-      thread_count_(thread_count),
+      max_thread_count_(thread_count),
+      thread_count_(std::min(thread_count, kMaxInitialThreadCount)),
       allows_inline_jobs_(allows_inline_jobs),
       retry_timer_(loop) {
   // The first use of a scope modifies it. Later ones only read it, so the threads can bind completions concurrently.
@@ -47,16 +53,23 @@ ThreadPool::~ThreadPool() {
 
 void ThreadPool::submit_job(Task job, Task on_complete) {
   if (allows_inline_jobs_ && threads_.empty()) return run_job({std::move(job), std::move(on_complete)});
+  bool lacks_thread = false;
   {
     const std::lock_guard lock(mutex_);
     queue_.push_back({std::move(job), std::move(on_complete)});
+    lacks_thread = queue_.size() > idle_thread_count_;
   }
   queue_changed_.notify_one();
+  if (!lacks_thread || threads_.size() < thread_count_ || thread_count_ == max_thread_count_) return;
+  ++thread_count_;
+  start_threads(/*is_retry=*/false);
 }
 
 std::optional<ThreadPool::QueuedJob> ThreadPool::wait_for_job() {
   std::unique_lock lock(mutex_);
+  ++idle_thread_count_;
   queue_changed_.wait(lock, [this] { return is_stopping_ || !queue_.empty(); });
+  --idle_thread_count_;
   if (is_stopping_) return std::nullopt;
   QueuedJob queued_job = std::move(queue_.front());
   queue_.pop_front();

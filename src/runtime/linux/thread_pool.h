@@ -14,6 +14,7 @@ namespace storylog::io {
 
 // Runs jobs on its own threads, and their completions on `loop`. Destruction waits for the running jobs only.
 //
+// It starts the threads beyond the first 16 only when a job finds all others busy.
 // It retries the threads that it cannot start. While it has none, its jobs wait, or, with `allows_inline_jobs`, run
 // inside submit_job.
 class ThreadPool final : public WorkerPool {
@@ -36,13 +37,15 @@ class ThreadPool final : public WorkerPool {
 
   EventLoop& loop_;
   const std::string name_;
-  const size_t thread_count_;
+  const size_t max_thread_count_;
+  size_t thread_count_;  // The number that it has started or is retrying.
   const bool allows_inline_jobs_;
   LoopTimer retry_timer_;
   CallbackScope completion_scope_;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::deque<QueuedJob> queue_;
+  size_t idle_thread_count_ = 0;
   bool is_stopping_ = false;
   std::vector<std::thread> threads_;
 };

@@ -18,7 +18,7 @@
 namespace storylog::s3 {
 namespace {
 
-constexpr size_t kMaxIdleHandleCount = 16;
+constexpr size_t kMaxIdleHandleCount = 256;
 constexpr Duration kMaxConnectDuration = 1s;  // While the host has further addresses.
 constexpr int64_t kTransferBufferBytes = 256 * kKiB;
 

@@ -11,6 +11,9 @@
 namespace storylog::simulation {
 namespace {
 
+// Equal requests would share one read.
+uint32_t make_page_size(size_t request_index) { return static_cast<uint32_t>(kMiB + request_index); }
+
 class ReadLoad : public TierCluster {
  protected:
   // Each replay starts again after an error. Returns how many have completed within `timeout`.
@@ -45,30 +48,31 @@ TEST_F(ReadLoad, ManyReplaysOfSmallSegmentsFinishOnSlowMergers) {
   expect_all_events();
 }
 
-TEST_F(ReadLoad, ShedsReadsThatWereQueuedBehindAStalledArchive) {
-  constexpr size_t kReadCount = 50;
+TEST_F(ReadLoad, ReadsThatWereQueuedBehindAStalledArchiveAreSilentAndThenServed) {
+  constexpr size_t kReadCount = 200;
   start_cluster();
   append_events();
   wait_until_archived();
   DiskFaults& faults = find_owner().machine.get_disk().get_faults();
   faults.hung_pool_name = "archive-read";
-  std::vector<Result<ReadTierReply>> replies;
+  size_t page_count = 0;
   for (size_t index = 0; index < kReadCount; ++index) {
-    session_->get_rpc_client().call(layout_.mergers.front().address,
-                                    ReadTierRequest{.story = layout_.story.id, .end = end_}, 10s,
-                                    [&](const Result<ReadTierReply>& reply) { replies.push_back(reply); });
+    const ReadTierRequest request{
+        .story = layout_.story.id, .end = end_, .max_bytes = make_page_size(index), .queued_reply_delay = 100ms};
+    session_->get_rpc_client().call(layout_.mergers.front().address, request, 10s,
+                                    [&](const Result<ReadTierReply>& reply) {
+                                      ASSERT_TRUE(reply) << reply.error().message;
+                                      page_count += reply->is_queued ? 0 : 1;
+                                    });
   }
-  simulator_.run_for(2s);
+  simulator_.run_for(3s);
+  expect_all_events();  // From another merger.
   faults.hung_pool_name = {};
-  ASSERT_TRUE(simulator_.run_until([&] { return replies.size() == kReadCount; }));
-  EXPECT_GT(std::erase_if(replies, [](const auto& reply) { return reply.has_value(); }), 0);
-  ASSERT_FALSE(replies.empty());
-  for (const Result<ReadTierReply>& reply : replies) EXPECT_EQ(reply.error().code, ErrorCode::kOverloaded);
-  expect_all_events();
+  EXPECT_TRUE(simulator_.run_until([&] { return page_count == kReadCount; }));
 }
 
 TEST_F(ReadLoad, ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges) {
-  constexpr int kStalledReadCount = 50;
+  constexpr int kStalledReadCount = 150;
   options_.archive_after = 20s;
   start_cluster();
   append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
@@ -84,10 +88,12 @@ TEST_F(ReadLoad, ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges) {
       session_->get_rpc_client().call(layout_.mergers.front().address, request, 2s, callback);
     };
     request.end = archived_through;
-    for (int index = 0; index < kStalledReadCount; ++index)
+    for (int index = 0; index < kStalledReadCount; ++index) {
+      request.max_bytes = make_page_size(index);
       send_request([](const Result<ReadTierReply>& reply) {
         EXPECT_TRUE(!reply && reply.error().code != ErrorCode::kInvalidArgument);
       });
+    }
     simulator_.run_for(500ms);
     request.position = {archived_through};
     request.end = end_;
@@ -99,7 +105,7 @@ TEST_F(ReadLoad, ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges) {
 class StalledArchiveTest : public ReadLoad {
  protected:
   void stall_archive_reads(const EventFilter& filter, uint64_t last_count, bool includes_merged_range) {
-    constexpr int kStalledReadCount = 50;
+    constexpr int kStalledReadCount = 150;
     options_.archive_after = 20s;
     start_cluster();
     append_events(8, 64 * kKiB, false);  // Too large for the segment cache.
@@ -112,8 +118,10 @@ class StalledArchiveTest : public ReadLoad {
     ASSERT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true));
     ReadTierRequest request{.filter = filter, .selection = {SelectionMode::kLast, last_count}};
     request.end = includes_merged_range ? end_ : archived_through;
-    for (int index = 0; index < kStalledReadCount; ++index)
+    for (int index = 0; index < kStalledReadCount; ++index) {
+      request.max_bytes = make_page_size(index);
       send_request(request, [](const Result<ReadTierReply>& reply) { EXPECT_FALSE(reply); });
+    }
     simulator_.run_for(500ms);
   }
 
@@ -122,8 +130,8 @@ class StalledArchiveTest : public ReadLoad {
     session_->get_rpc_client().call(layout_.mergers.front().address, request, 2s, callback);
   }
 
-  bool can_read_merged_event(bool includes_lost_ranges) {
-    ReadTierRequest request{.selection = {SelectionMode::kLast, 1}};
+  bool can_read_merged_event(bool includes_lost_ranges, const EventFilter& filter = {}) {
+    ReadTierRequest request{.filter = filter, .selection = {SelectionMode::kLast, 1}};
     request.end = end_;
     request.includes_lost_ranges = includes_lost_ranges;
     return wait_for_result<ReadTierReply>([&](auto callback) { send_request(request, callback); }).has_value();
@@ -140,10 +148,15 @@ TEST_F(StalledArchiveTest, LastCountAboveTheMergedEventCountOccupiesNoMergedSlot
   EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/false));
 }
 
-// See journal/bugs/archive-stall-blocks-last.md.
-TEST_F(StalledArchiveTest, KnownIssueLastIsBlockedIfItMustDecodeEventsToCountThem) {
+TEST_F(StalledArchiveTest, LastMergedEventIsReadableIfEventsMustBeDecodedToCountThem) {
   stall_archive_reads({.run_ids = {""}}, 1, /*includes_merged_range=*/false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true)), "can_read_merged_event");
+  EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true));
+  EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/false, {.kinds = {""}}));
+}
+
+TEST_F(StalledArchiveTest, AFilterThatMatchesNoMergedEventOccupiesNoMergedSlot) {
+  stall_archive_reads({.kinds = {"absent"}}, 1, /*includes_merged_range=*/true);
+  EXPECT_TRUE(can_read_merged_event(/*includes_lost_ranges=*/true));
 }
 
 TEST_F(ReadLoad, AReplayOfLargeSegmentsUsesBothHoldersAndSurvivesTheFailureOfOne) {
@@ -276,29 +289,66 @@ TEST_F(ReadLoad, RetriesOfASlowPageShareItsWork) {
   EXPECT_TRUE(*reply) << reply->error().message;
 }
 
-TEST_F(ReadLoad, ShedsPlansThatWouldOutlastTheirCallers) {
-  constexpr size_t kReadCount = 600;
-  start_cluster();
-  append_events();
-  wait_until_archived();
-  find_owner().machine.get_disk().get_faults().job_latency = {100ms, 100ms};
-  size_t page_count = 0;
-  size_t overload_count = 0;
-  for (size_t index = 0; index < kReadCount; ++index) {
-    // Counting the last events of a run reads the segment, so the plans compete for the workers.
-    const ReadTierRequest request{.story = layout_.story.id,
-                                  .end = end_,
-                                  .filter = {.kinds = {"", std::to_string(index)}},
-                                  .selection = {SelectionMode::kLast, 1}};
-    session_->get_rpc_client().call(layout_.mergers.front().address, request, HedgedCall::kAttemptTimeout,
-                                    [&](const Result<ReadTierReply>& reply) {
-                                      page_count += reply ? 1 : 0;
-                                      overload_count += !reply && reply.error().code == ErrorCode::kOverloaded ? 1 : 0;
-                                    });
+// Each read decodes the story's one segment on a slow worker, and differs from the others in its filter.
+class ReadQueueTest : public ReadLoad {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    append_events();
+    wait_until_archived();
+    for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().job_latency = {50ms, 50ms};
   }
-  simulator_.run_for(2 * HedgedCall::kAttemptTimeout);
-  EXPECT_GT(page_count, 0);
-  EXPECT_EQ(page_count + overload_count, kReadCount);
+
+  void start_reads(Session& session, size_t read_count) {
+    for (size_t index = 0; index < read_count; ++index) {
+      const ReplayOptions options{
+          .end = end_, .filter = {.kinds = {"", std::to_string(readers_.size())}}, .timeout = 2s, .last = 1};
+      read_batches(readers_.emplace_back(session, layout_.story, options), session);
+    }
+  }
+
+  void read_batches(RangeReader& reader, Session& session) {
+    reader.read_batch([this, &reader, &session](const Result<EventBatch>& batch) {
+      ASSERT_TRUE(batch) << batch.error().message;
+      event_counts_[&session] += batch->events.size();
+      if (!batch->verdict) read_batches(reader, session);
+    });
+  }
+
+  std::list<RangeReader> readers_;
+  std::map<const Session*, size_t> event_counts_;
+};
+
+TEST_F(ReadQueueTest, ReadsWaitBeyondTheirTimeoutWhileTheQueueAdvances) {
+  constexpr size_t kReadCount = 600;
+  const Timestamp start_time = simulator_.get_time();
+  const uint64_t initial_read_count = simulator_.get_object_store().get_read_count();
+  start_reads(*session_, kReadCount);
+  EXPECT_TRUE(simulator_.run_until([&] { return event_counts_[session_] == kReadCount; }, 1min));
+  EXPECT_GT(simulator_.get_time() - start_time, 4s);
+  EXPECT_LT(simulator_.get_object_store().get_read_count() - initial_read_count, kReadCount / 10);
+}
+
+TEST_F(ReadQueueTest, AClientDoesNotWaitBehindAllReadsOfAnother) {
+  constexpr size_t kReadCount = 600;
+  SimulatedProcess& process = simulator_.start_process("other-client");
+  Session& other_session = process.emplace<Session>(process, cluster_->get_coordinators());
+  start_reads(*session_, kReadCount);
+  simulator_.run_for(300ms);
+  start_reads(other_session, 1);
+  EXPECT_TRUE(simulator_.run_until([&] { return event_counts_[&other_session] == 1; }, 1min));
+  EXPECT_LT(event_counts_[session_], kReadCount / 2);
+}
+
+TEST_F(ReadLoad, RepeatedReadsOfArchivedBlocksNeedNoArchive) {
+  start_cluster();
+  append_events(8, 64 * kKiB, false);
+  wait_until_archived();
+  const ReplayOptions options{.end = end_, .filter = {.kinds = {""}}};
+  ASSERT_TRUE(replay_story(options));
+  for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = "archive-read";
+  const Result<std::string> records = replay_story(options);
+  EXPECT_TRUE(records && *records == expected_records_);
 }
 
 // See journal/bugs/equal-timestamps.md.

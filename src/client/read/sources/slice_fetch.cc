@@ -7,6 +7,10 @@
 namespace storylog {
 namespace {
 
+// The first one must arrive before kMergerHedgeDelay has passed.
+constexpr Duration kFirstQueuedReplyDelay = 125ms;
+constexpr Duration kQueuedReplyInterval = 500ms;
+
 Result<void> check_block_page(const Result<ReadTierReply>& reply, const StoryPosition& position, size_t size_bytes) {
   if (Result<void> valid = check_progress(reply, position); !valid) return valid;
   if (reply->blocks.empty()) return {};
@@ -46,9 +50,7 @@ std::vector<NodeEndpoint> SliceFetch::list_nodes() {
 }
 
 void SliceFetch::send_attempt(const NodeEndpoint& node) {
-  context_.get_session().get_rpc_client().call(
-      node.address, request_, HedgedCall::kAttemptTimeout,
-      call_.get_scope().bind([this, node](const Result<ReadTierReply>& reply, SharedBytes bytes) {
+  request_tier_page(context_.get_session(), call_, node, request_, [this, node](const Result<ReadTierReply>& reply, SharedBytes bytes) {
         if (const Result<void> valid = check_block_page(reply, request_.position, bytes.size()); !valid) {
           return call_.report_failure(node.name, valid.error());
         }
@@ -57,7 +59,7 @@ void SliceFetch::send_attempt(const NodeEndpoint& node) {
         on_reply_(*reply, node);
         decode_page(*reply, std::move(bytes));
         context_.schedule_story_update(story_.index);
-      }));
+      });
 }
 
 void SliceFetch::handle_call_failure(const Error& error) {
@@ -88,6 +90,20 @@ void SliceFetch::decode_page(const ReadTierReply& reply, SharedBytes bytes) {
 void SliceFetch::finish_fetch(Result<RecordBuffer> result) {
   result_ = std::move(result);
   context_.schedule_story_update(story_.index);
+}
+
+void request_tier_page(Session& session, HedgedCall& call, const NodeEndpoint& merger, ReadTierRequest request,
+                       std::function<void(const Result<ReadTierReply>&, SharedBytes)> callback) {
+  request.queued_reply_delay = request.queued_reply_delay == 0s ? kFirstQueuedReplyDelay : kQueuedReplyInterval;
+  auto on_reply = [&session, &call, merger, request, callback = std::move(callback)](const Result<ReadTierReply>& reply,
+                                                                                     SharedBytes attachment) {
+    if (!reply || !reply->is_queued) return callback(reply, std::move(attachment));
+    session.get_node_health().record_page(merger.name, session.get_runtime().get_monotonic_time());
+    call.report_progress(kQueuedReplyInterval + 2 * kMergerHedgeDelay);
+    request_tier_page(session, call, merger, request, callback);
+  };
+  session.get_rpc_client().call(merger.address, request, HedgedCall::kAttemptTimeout,
+                                call.get_scope().bind(std::move(on_reply)));
 }
 
 Result<void> check_progress(const Result<ReadTierReply>& reply, const StoryPosition& position) {

@@ -13,6 +13,10 @@ namespace storylog {
 // Longer than for a keeper, because a merger may have to fetch from the archive.
 constexpr Duration kMergerHedgeDelay = 250ms;
 
+// Makes one attempt of `call`, which lasts for as long as the merger replies that the request is queued.
+void request_tier_page(Session& session, HedgedCall& call, const NodeEndpoint& merger, ReadTierRequest request,
+                       std::function<void(const Result<ReadTierReply>&, SharedBytes)> callback);
+
 // Fails unless `reply` is a page that ends after `position`.
 Result<void> check_progress(const Result<ReadTierReply>& reply, const StoryPosition& position);
 

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "core/lru_cache.h"
+#include "merger/files/segment_fetcher.h"
+#include "runtime/request_coalescer.h"
+#include "storage/segment/segment_reader.h"
+
+namespace storylog {
+
+// Keeps compressed blocks whose checksums were verified, and lets concurrent reads of the same blocks share one fetch.
+// Files are immutable and their ids are never reused, so an entry cannot become outdated.
+class BlockCache {
+ public:
+  explicit BlockCache(SegmentFetcher& fetcher);
+
+  // Returns the concatenation of read.ranges, or nothing if a block is not cached.
+  std::optional<std::string> find_blocks(const Extent& extent, const BlockRead& read);
+  // Adds the intact blocks of a whole segment.
+  void add_segment(const Extent& extent, const SegmentIndex& index, std::string_view bytes);
+
+  // Like SegmentFetcher::fetch_ranges for read.ranges, with `decode` on a worker thread.
+  template <typename T>
+  void decode_blocks(const Extent& extent, const BlockRead& read, std::function<Result<T>(std::string)> decode,
+                     Callback<T> callback) {
+    auto on_loaded = [this, decode, callback](Result<std::string> bytes) {
+      if (!bytes) return callback(bytes.error());
+      fetcher_.get_decode_pool().compute_result(
+          [decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); }, callback);
+    };
+    if (std::optional<std::string> bytes = find_blocks(extent, read)) return on_loaded(std::move(*bytes));
+    // The holder's page cache has a merged file.
+    if (!extent.is_archived()) return fetcher_.fetch_ranges<T>(extent, read.ranges, std::move(decode), callback);
+    fetch_blocks(extent, read, std::move(on_loaded));
+  }
+
+ private:
+  using BlockKey = std::pair<SegmentFileId, uint64_t>;  // The file and the offset in it.
+
+  void fetch_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback);
+  void add_block(const Extent& extent, const SegmentBlock& block, std::string_view bytes);
+
+  SegmentFetcher& fetcher_;
+  LruCache<BlockKey, std::string> blocks_;
+  RequestCoalescer<std::vector<BlockKey>, std::string> fetches_;
+};
+
+}  // namespace storylog
