@@ -33,6 +33,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [narrow-window](narrow-window.md): Why keeper stamps need no acceptance window
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
+- [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
 
 ## Operation ids and claims
 

@@ -71,3 +71,5 @@ cluster returned an event 21 s after its expiry, in 3 of 3 runs.
 A shard logs a retention before it applies, and ends with a deletion. So an open shard without one proves that the cached layout will do, 25 ms after the lookup began.
 Other stories wait for two timeouts of 1 s; one could be a pause of the client itself. A cut then lasts only while a lookup is pending, not for a fixed time.
 The first replay of such a story in an outage takes 2 s instead of 0.5 s.
+
+**Replaced.** Both the proof and the 2 s gave wrong answers; see [lookups through the keepers](lookups-through-keepers.md).

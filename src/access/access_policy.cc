@@ -16,6 +16,7 @@
 #include "schema/quota_messages.h"
 #include "schema/read_messages.h"
 #include "schema/route_messages.h"
+#include "schema/story_state_messages.h"
 #include "schema/token_messages.h"
 #include "schema/upgrade_messages.h"
 
@@ -149,6 +150,7 @@ void AccessPolicy::add_keeper_rules() {
   allow_any_token<ChangeClaimRequest>();
   allow_any_token<ListClaimsRequest>();
 
+  require_path_right<GetStoryStateRequest>(Right::kRead);
   add_rule<GetShardsRequest>([](const TokenRights& rights, const GetShardsRequest& request) {
     return check_resolution(rights, {.path = request.path});
   });

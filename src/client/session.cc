@@ -136,6 +136,11 @@ const std::vector<NodeEndpoint>& Session::get_coordinators() {
   return aliased_coordinators_;
 }
 
+bool Session::is_connected_to_coordinator() {
+  return std::ranges::any_of(get_coordinators(),
+                             [this](const NodeEndpoint& node) { return rpc_client_.is_connected(node.address); });
+}
+
 void Session::add_coordinators(const std::vector<Address>& addresses) {
   for (const Address& address : addresses) {
     if (std::ranges::count(coordinators_, address, &NodeEndpoint::address) == 0)

@@ -44,6 +44,8 @@ class Session {
   RpcClient& get_rpc_client() { return rpc_client_; }
   client::TaskScheduler& get_scheduler() { return scheduler_; }
   const std::vector<NodeEndpoint>& get_coordinators();
+  // Returns whether a connection to a coordinator is open. A slow coordinator accepts one, unlike an unreachable one.
+  bool is_connected_to_coordinator();
   NodeHealth& get_node_health() { return node_health_; }
   SharedReadState& get_read_state() { return *read_state_; }
 
@@ -83,6 +85,8 @@ class Session {
   }
   // Asks for a newer route for a short time, unless another call is asking already.
   void refresh_route(PartitionId partition) { routes_.refresh_route(partition); }
+  // See RouteTable.
+  std::optional<Address> select_next_keeper(std::optional<size_t>& index) { return routes_.select_next_keeper(index); }
 
   // Sends an idempotent request to any coordinator, retrying until `timeout`, when it reports kUnavailable.
   // Lookups are hedged, and later calls prefer the coordinator that answered first.

@@ -2,12 +2,14 @@
 
 #include "client/session.h"
 #include "keeper/keeper_service.h"
+#include "keeper/story_state_service.h"
 
 namespace storylog {
 
 struct Keeper::Implementation {
   Implementation(const NodeContext& node, const KeeperOptions& options)
       : session(node.runtime, node.list_coordinators(), node.list_coordinators),
+        story_states(node.server, node.metadata, session),
         published_ids(session, options.id_filter_bytes),
         service(
             node, options, session,
@@ -16,6 +18,7 @@ struct Keeper::Implementation {
         replication(node, options.replication, service) {}
 
   Session session;
+  keeper::StoryStateService story_states;
   PublishedIdService published_ids;
   keeper::KeeperService service;
   ReplicationService replication;

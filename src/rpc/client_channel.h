@@ -24,6 +24,7 @@ class ClientChannel {
   ClientChannel& operator=(const ClientChannel&) = delete;
 
   const Address& get_address() const { return address_; }
+  bool is_connected() const { return state_ == State::kConnected; }
 
   void start_call(MethodId method, ClusterVersion version, std::string_view body, SharedBytes attachment,
                   Duration timeout, Callback<EncodedMessage> callback);

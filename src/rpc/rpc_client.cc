@@ -21,6 +21,11 @@ void RpcClient::call_encoded(const Address& address, MethodId method, ClusterVer
 
 void RpcClient::open_connection(const Address& address) { get_channel(address).schedule_connection(); }
 
+bool RpcClient::is_connected(const Address& address) const {
+  const auto channel = channels_.find(address);
+  return channel != channels_.end() && channel->second->is_connected();
+}
+
 rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
   if (last_channel_ != nullptr) {
     prefetch_object(*last_channel_);

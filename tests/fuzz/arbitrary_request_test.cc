@@ -9,6 +9,7 @@
 #include "schema/merger_messages.h"
 #include "schema/read_messages.h"
 #include "schema/route_messages.h"
+#include "schema/story_state_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::fuzz {
@@ -67,6 +68,7 @@ TEST_P(ArbitraryRequestTest, ReadRequestsDoNoHarm) {
     send_request<ResolveNowRequest>(NodeRole::kKeeper);
     send_request<GetRouteRequest>(NodeRole::kKeeper);
     send_request<GetShardsRequest>(NodeRole::kKeeper);
+    send_request<GetStoryStateRequest>(NodeRole::kKeeper);
     send_request<FollowRequest>(NodeRole::kKeeper);
     send_request<ReadTierRequest>(NodeRole::kMerger);
     send_request<GetWatermarksRequest>(NodeRole::kMerger);

@@ -129,6 +129,21 @@ def test_a_keeper_lists_shards_only_with_a_right_to_their_chronicle(secure_clust
         assert secure_cluster.call_method(token, "keeper-0", GET_SHARDS, request)[0] == expected_code, right
 
 
+def test_a_keeper_reports_a_story_state_only_with_the_read_right(secure_cluster, chronicle):
+    get_story_state = 180
+    path, own_path = f"{chronicle}/story", f"{chronicle}-own/story"
+    story, _, _ = resolve_story(secure_cluster, path)
+
+    def call_keeper(right, requested_path):
+        token = secure_cluster.create_token(right)["token"]
+        request = encode_message(requested_path.encode(), story)
+        return secure_cluster.call_method(token, "keeper-0", get_story_state, request)
+
+    assert call_keeper(f"--read={chronicle}", path)[0] is None
+    assert call_keeper(f"--write={chronicle}", path)[0] == PERMISSION_DENIED
+    assert b"no story" in call_keeper(f"--read={chronicle}-own", own_path)[1]
+
+
 def test_ids_are_checked_against_the_real_chronicle(secure_cluster, chronicle):
     path, own_path = f"{chronicle}/story", f"{chronicle}-own/story"
     token = secure_cluster.create_token(f"--admin={chronicle}-own")["token"]

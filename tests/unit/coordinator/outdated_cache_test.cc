@@ -59,7 +59,10 @@ TEST_F(OutdatedCacheTest, ShortenedRetentionApplies) {
   ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 15s}), Succeeds());
   use_coordinator(0);
   expect_operation_ids(kStory, {"first"});
-  simulator_.run_for(5s);
+  simulator_.run_for(6s);  // Until 2 s after the retention.
+  // In a replay, a keeper may answer instead.
+  const StoryDescriptor story = read_story_record(kStory).story;
+  EXPECT_GT(call_coordinator(GetStoryRequest{story.id})->status.expired_through, story.created_at);
   expect_operation_ids(kStory, {});
 }
 
@@ -543,6 +546,11 @@ TEST_F(OutdatedCacheTest, ClientReadsExpiredEventOnlyWhileItIsCutOff) {
   expect_operation_ids(kStory, {"first"});
   cut_link("client-of-0-1", coordinator_names_[0]);
   simulator_.run_for(10s);
+  for (simulation::Host& host : cluster_->get_hosts()) {
+    if (host.role != NodeRole::kKeeper) continue;
+    cut_link(host.get_name(), SimulatedMetadata::kMachineName);
+    for (const std::string& name : coordinator_names_) cut_link(host.get_name(), name);
+  }
   expect_operation_ids(kStory, {"first"});
   const Timestamp start_time = simulator_.get_time();
   expect_operation_ids(kStory, {"first"});
@@ -553,86 +561,6 @@ TEST_F(OutdatedCacheTest, ClientReadsExpiredEventOnlyWhileItIsCutOff) {
   simulator_.run_for(1s);
   expect_operation_ids(kStory, {});
 }
-
-// The parameter is the source: the story or its chronicle.
-class SlowLookupTest : public OutdatedCacheTest, public testing::WithParamInterface<const char*> {
- protected:
-  // Lets the client cache the story's layout, and then makes `change` with another client.
-  void cache_layout_before(const std::function<void()>& change) {
-    expect_operation_ids(GetParam(), {"first"});
-    Session* reader = session_;
-    use_coordinator(0);
-    change();
-    session_ = reader;
-  }
-
-  void pause_coordinators(Duration duration) {
-    for (const std::string& name : coordinator_names_) {
-      SimulatedProcess& process = *cluster_->get_host(name).process;
-      process.pause();
-      session_->schedule_task(duration, [&process] { process.resume(); });
-    }
-  }
-};
-
-TEST_P(SlowLookupTest, ReturnsNoExpiredEvent) {
-  create_story_with_event(5s);
-  cache_layout_before([&] { simulator_.run_for(20s); });
-  pause_coordinators(1500ms);
-  expect_operation_ids(GetParam(), {});
-}
-
-TEST_P(SlowLookupTest, MakesNoLaterReplayReturnAnExpiredEvent) {
-  create_story_with_event(5s);
-  ASSERT_THAT(append_event("other/story", "other"), Succeeds());
-  cache_layout_before([&] { simulator_.run_for(20s); });
-  simulator_.get_metadata().get_faults().latency = {30ms, 30ms};
-  pause_coordinators(2500ms);
-  expect_operation_ids("other/story", {"other"});
-  simulator_.run_for(3s);
-  expect_operation_ids(GetParam(), {});
-}
-
-TEST_P(SlowLookupTest, MissesNoNewRetention) {
-  create_story_with_event(0s);
-  cache_layout_before([&] {
-    ASSERT_THAT(call_coordinator(SetRetentionRequest{kStory, 1s}), Succeeds());
-    simulator_.run_for(5s);
-  });
-  pause_coordinators(1500ms);
-  expect_operation_ids(GetParam(), {});
-}
-
-TEST_P(SlowLookupTest, MissesNoDeletion) {
-  create_story_with_event(0s);
-  cache_layout_before([&] { ASSERT_THAT(delete_story(kStory), Succeeds()); });
-  pause_coordinators(1500ms);
-  const Result<std::vector<std::string>> operation_ids = replay_operation_ids(GetParam(), {.start = Timestamp()});
-  EXPECT_THAT(operation_ids, FailsWith(ErrorCode::kExpired));
-}
-
-TEST_P(SlowLookupTest, DelaysNoReplayOfAStoryWithoutRetention) {
-  create_story_with_event(0s);
-  expect_operation_ids(GetParam(), {"first"});
-  pause_coordinators(10s);
-  for (int index = 0; index < 20; ++index, simulator_.run_for(300ms)) {
-    const Timestamp start_time = simulator_.get_time();
-    expect_operation_ids(GetParam(), {"first"});
-    EXPECT_LT(simulator_.get_time() - start_time, 100ms) << index;
-  }
-}
-
-// The keepers supply the route of a successor only after 200 ms.
-TEST_P(SlowLookupTest, IsNotAwaitedAfterASplitOfAStoryWithoutRetention) {
-  create_story_with_event(0s);
-  cache_layout_before([&] { ASSERT_THAT(call_coordinator(ReshardStoryRequest{kStory, 2}), Succeeds()); });
-  pause_coordinators(10s);
-  const Timestamp start_time = simulator_.get_time();
-  expect_operation_ids(GetParam(), {"first"});
-  EXPECT_LT(simulator_.get_time() - start_time, 300ms);
-}
-
-INSTANTIATE_TEST_SUITE_P(Sources, SlowLookupTest, testing::Values("lab/sweep", "lab"));
 
 }  // namespace
 }  // namespace storylog

@@ -215,7 +215,7 @@ void ReadPlanner::refresh_layouts() {
   while (next_refresh_index_ < layout_count && refresh_count_ < ReadUsage::kMaxRequestCount) {
     const size_t index = next_refresh_index_++;
     ++refresh_count_;
-    start_layout_refresh(session_, get_layout(index),
+    start_layout_refresh(session_, get_layout(index), plan_.parameters.timeout,
                          refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
   }
 }

@@ -173,7 +173,8 @@ void RegistryReader::request_layout(StoryId story) {
   const auto on_reply = scope_.bind(
       std::bind_front(&RegistryReader::handle_reply, this, story, session.get_runtime().get_monotonic_time()));
   if (!is_cached) return session.call_coordinator(GetStoryRequest{story}, parameters.timeout, on_reply);
-  start_layout_refresh(session, cached->second.layout.value_or(StoryLayout{.story = {story}}), on_reply);
+  start_layout_refresh(session, cached->second.layout.value_or(StoryLayout{.story = {story}}), parameters.timeout,
+                       on_reply);
 }
 
 void RegistryReader::handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply) {

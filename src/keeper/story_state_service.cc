@@ -1,0 +1,134 @@
+#include "keeper/story_state_service.h"
+
+#include <algorithm>
+
+#include "client/session.h"
+#include "core/coverage.h"
+#include "metadata/keys.h"
+#include "metadata/records.h"
+#include "metadata/retention.h"
+#include "schema/route_messages.h"
+
+namespace storylog::keeper {
+namespace {
+
+constexpr size_t kMaxPendingCount = 4096;
+// The coordinators may be overloaded, so they are asked only if the metadata store has not answered by then.
+constexpr Duration kCoordinatorDelay = 100ms;
+constexpr Duration kCoordinatorTimeout = 1s;
+
+Error make_not_found_error(const GetStoryStateRequest& request) {
+  return make_error(ErrorCode::kNotFound, "no story {:?} has had the id {}", request.path, request.story);
+}
+
+size_t add_key(std::vector<std::string>& keys, std::string key) {
+  const auto index = static_cast<size_t>(std::ranges::find(keys, key) - keys.begin());
+  if (index == keys.size()) keys.push_back(std::move(key));
+  return index;
+}
+
+template <typename Record>
+Result<Record> decode_or_default(const std::optional<KeyValue>& entry) {
+  return entry ? decode_record<Record>(entry->key, entry->value) : Record();
+}
+
+// The three entries are of one revision, as apply_retention requires.
+Result<GetStoryStateReply> make_state_reply(const GetStoryStateRequest& request,
+                                            const std::optional<KeyValue>& time_entry,
+                                            const std::optional<KeyValue>& story_entry,
+                                            const std::optional<KeyValue>& path_entry) {
+  const Result<StoryRecord> record = decode_or_default<StoryRecord>(story_entry);
+  if (!record) return record.error();
+  if (!story_entry || record->story.id != request.story) {
+    const Result<StoryPathRecord> path = decode_or_default<StoryPathRecord>(path_entry);
+    if (!path) return path.error();
+    if (path->path != request.path) return make_not_found_error(request);
+    return GetStoryStateReply{.is_deleted = true};
+  }
+  if (record->state >= StoryState::kDeleting) return GetStoryStateReply{.is_deleted = true};
+  const Result<RunningTime> running_time = decode_or_default<RunningTime>(time_entry);
+  if (!running_time) return running_time.error();
+  return GetStoryStateReply{.expired_through = apply_retention(*record, *running_time), .retention = record->retention};
+}
+
+}  // namespace
+
+StoryStateService::StoryStateService(RpcServer& server, MetadataStore& metadata, Session& session)
+    : metadata_(metadata), session_(session) {
+  server.register_handler<GetStoryStateRequest>(std::bind_front(&StoryStateService::handle_request, this));
+}
+
+void StoryStateService::handle_request(GetStoryStateRequest request, Responder<GetStoryStateReply> responder) {
+  if (auto valid = validate_resolved_path(request.path); !valid) return responder.send_error(valid.error());
+  if (pending_count_ >= kMaxPendingCount)
+    return responder.send_error(
+        make_error(ErrorCode::kOverloaded, "the keeper has {} pending lookups", pending_count_));
+  ++pending_count_;
+  const auto lookup =
+      std::make_shared<Lookup>(Lookup{std::move(request), std::move(responder), session_.get_runtime().create_timer()});
+  lookup->coordinator_timer->start(
+      kCoordinatorDelay, scope_.bind([this, owner = std::weak_ptr(lookup)] { ask_coordinator(owner.lock()); }));
+  while (!queue_.empty() && queue_.front()->is_answered) queue_.pop_front();
+  queue_.push_back(lookup);
+  if (!is_reading_) start_store_read();
+}
+
+void StoryStateService::start_store_read() {
+  struct Reader {
+    SharedLookup lookup;
+    size_t story_key_index;
+    size_t path_key_index;
+  };
+  std::vector<Reader> readers;
+  std::vector<std::string> keys{kAppliedRunningTimeKey};
+  for (; !queue_.empty() && keys.size() + 2 <= Transaction::kMaxOperationCount; queue_.pop_front()) {
+    const SharedLookup& lookup = queue_.front();
+    if (lookup->is_answered) continue;
+    readers.push_back({lookup, add_key(keys, make_story_key(lookup->request.path)),
+                       add_key(keys, make_story_path_key(lookup->request.story))});
+  }
+  is_reading_ = !readers.empty();
+  if (!is_reading_) return;
+  metadata_.get_keys(keys, scope_.bind([this, readers = std::move(readers)](const Result<KeyLookups>& entries) {
+    for (const auto& [lookup, story_key_index, path_key_index] : readers) {
+      const Result<GetStoryStateReply> reply =
+          entries ? make_state_reply(lookup->request, entries->front(), entries->at(story_key_index),
+                                     entries->at(path_key_index))
+                  : entries.error();
+      if (reply || reply.error().code == ErrorCode::kNotFound) {
+        finish_lookup(*lookup, reply);
+      } else if (lookup->coordinator_timer->is_pending()) {
+        lookup->coordinator_timer->cancel();
+        ask_coordinator(lookup);
+      }
+    }
+    start_store_read();
+  }));
+}
+
+void StoryStateService::ask_coordinator(const SharedLookup& lookup) {
+  const auto on_reply = [this, lookup](const Result<GetStoryReply>& reply) {
+    if (!reply) {
+      const bool is_slow = is_retryable(reply.error().code) && session_.is_connected_to_coordinator();
+      return finish_lookup(*lookup,
+                           Error{is_slow ? ErrorCode::kOverloaded : reply.error().code, reply.error().message});
+    }
+    STORYLOG_COVER("keeper.story_state_from_coordinator");
+    if (!reply->layout) return finish_lookup(*lookup, GetStoryStateReply{.is_deleted = true});
+    // The caller's rights were checked for the path.
+    if (reply->layout->story.path != lookup->request.path)
+      return finish_lookup(*lookup, make_not_found_error(lookup->request));
+    finish_lookup(*lookup, GetStoryStateReply{.expired_through = reply->layout->expired_through,
+                                              .retention = reply->layout->retention});
+  };
+  session_.call_coordinator(GetStoryRequest{lookup->request.story}, kCoordinatorTimeout, scope_.bind(on_reply));
+}
+
+void StoryStateService::finish_lookup(Lookup& lookup, const Result<GetStoryStateReply>& reply) {
+  if (std::exchange(lookup.is_answered, true)) return;
+  --pending_count_;
+  lookup.coordinator_timer->cancel();
+  lookup.responder.send_result(reply);
+}
+
+}  // namespace storylog::keeper
