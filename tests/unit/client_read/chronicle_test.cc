@@ -53,7 +53,7 @@ TEST_F(ChronicleTest, IgnoresTheCachedLayoutOfAStoryWithATombstone) {
   simulator.run_for(100ms);
   // Caches the deletion of the second story only.
   expect_complete(*run_replay({.start = recreation_time, .skip_expired = true}, {"c"}), "c/s");
-  cluster.coordinator.process->pause();
+  cluster.coordinator.process->kill();
 
   const auto read = run_replay({}, {"c"});
   expect_complete(*read, "c/s");

@@ -99,7 +99,7 @@ TEST_P(SlowLookupTest, ReturnsNoExpiredEventWithoutTheMetadataStore) {
   cache_layout_before([&] { simulator_.run_for(20s); });
   isolate_metadata_store();
   pause_coordinators(8s);
-  expect_operation_ids(GetParam(), {}, {.wait = 20s});
+  expect_operation_ids(GetParam(), {});
 }
 
 TEST_P(SlowLookupTest, ReturnsNoExpiredEventAfterAReplayWithAShorterTimeout) {
@@ -110,7 +110,7 @@ TEST_P(SlowLookupTest, ReturnsNoExpiredEventAfterAReplayWithAShorterTimeout) {
   ReplayOptions options;
   options.timeout = 1s;
   EXPECT_THAT(replay_operation_ids(GetParam(), options), Succeeds());
-  expect_operation_ids(GetParam(), {}, {.wait = 20s});
+  expect_operation_ids(GetParam(), {});
 }
 
 TEST_P(SlowLookupTest, ReturnsNoExpiredEventWhileAllCoordinatorsAreDown) {

@@ -221,6 +221,9 @@ void ReadPlanner::refresh_layouts() {
 }
 
 void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& reply) {
+  // A late reply must not use up the time that the range has to close.
+  if (specification_.wait)
+    plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
   if (is_unanswered(reply)) return abandon_refresh();
   --refresh_count_;
   // A read of an empty range may send no other request that checks the token.
