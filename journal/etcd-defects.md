@@ -34,8 +34,22 @@ a mirror compares itself with a listing about once an hour. The watch continues 
 | Option | Verdict |
 |---|---|
 | Read twice before reporting an absence | Rejected: both reads can be stale |
-| Send each such read through Raft, as a transaction with an empty write | Complete, but rejected: polling readers and confirmations would cause up to 200 fsyncs a second per coordinator, and lookups would stop whenever etcd refuses writes |
 | Refuse a reply below a revision that the node has seen | Not enough alone: the paused member's watch is silent too, so the node has seen nothing newer |
-| The same, with the revisions of `WaitForMirrorRequest` | **Chosen.** Every coordinator already gets that request for every confirmed change, so it costs no message |
+| The same, with the revisions of `WaitForMirrorRequest` | Built first, and replaced. Keepers and most mergers never get that request, and a coordinator can miss it. Keepers behind a stale member refused a new token as `UNAUTHENTICATED` |
+| A barrier before each `NOT_FOUND` | Rejected: a stale value decides as much as an absence does, such as a token that was revoked, or a story that was created again |
+| Send every read through Raft, as a transaction whose unused branch deletes a key that never exists | **Chosen.** It was rejected at first for its fsyncs, but a coordinator's readers share one request, and etcd shares an fsync among concurrent requests. etcd's space alarm refuses only puts |
 
-The check is in `RequestGuard`, so it covers every read of every role. What remains needs two faults at once: a node whose member is stale, and which has also missed the coordinators' requests.
+It is in `RequestGuard`, so it covers every read of every role. A listing's pages stay read-only, because a member would apply no write while it
+walks a large range. They follow an empty transaction, and must be at least as new.
+
+## Caches that decided
+
+The same review found answers that came from a coordinator's cache alone, and `StaleReadTest` reproduced each with a silent watch.
+
+| Request | Was | Now |
+|---|---|---|
+| List stories or chronicles, and so `chronicle delete` | Answered from the cache after 250 ms without a confirmation | `UNAVAILABLE` without one. So they no longer work while etcd is down |
+| Describe a chronicle | `NOT_FOUND`, or an old quota | Reads the quota, and confirms the stories |
+| `accept-loss` | `NOT_FOUND`, or skipped a new story's segments | Reads etcd |
+| Node and partition commands | `NOT_FOUND` | List the records first, and wait for the first poll of a new node, which `--lost` would otherwise take for dead |
+| A claim call after a recovery | `DATA_LOSS` for a story that the cache lacked; found by reading | Proves the absence first |

@@ -3,5 +3,5 @@
 - **Found by** a check of etcd's changelog against the code, and reproduced with a proxy.
 - **Symptom.** Through a coordinator whose member answered from an old state, a new story did not exist, and a read of its chronicle reported a loss.
 - **Cause.** Every absence rested on one read, which etcd before 3.4.42, 3.5.28 and 3.6.9 can answer from an old state after a pause.
-- **Fix.** A read fails if its reply is older than a revision that the node has seen or was told of. See [etcd-defects](../etcd-defects.md).
-- **Tests.** `StaleReadTest` and `EtcdTest.ReadFailsIfItsReplyIsOlderThanARequiredRevision`.
+- **Fix.** Every read passes through etcd's Raft log, and administrative requests refresh the caches from which they decide. See [etcd-defects](../etcd-defects.md).
+- **Tests.** `StaleReadTest` and `test_stale_etcd_reads.py`.

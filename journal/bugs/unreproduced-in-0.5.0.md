@@ -5,7 +5,6 @@ The authors and a reviewer of the redesigns found these by reading their code. N
 | Case | Cause | Lead |
 |---|---|---|
 | A spool stores an event twice | A healthy spool does not sync its horizon, and falls back to the wall clock after a power loss; see [retry-horizons](../retry-horizons.md) | Sync the horizon before the first request, and measure that |
-| `NOT_FOUND` from an old state | A node knows a lower bound of etcd's revision only from its own requests and those of the mirrors. Some administrative commands read a cache | Confirm each absence with a barrier |
 | A replay misses a deletion | A keeper can prove that a story never had a retention, and the client then does not wait for a coordinator; see [running-time](../running-time.md) | End the shards before the deletion is visible |
 | Later damage counts as accepted | The full load of the claims skips every lost range once a loss has been accepted | Compare each skipped range with the accepted ones |
 | An old backup with two histories | It has no manifest. Plain `recover` and `local recover` do not ask for `--unverified-history` | None for the copy itself |

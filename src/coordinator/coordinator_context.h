@@ -24,6 +24,17 @@ struct CoordinatorContext {
             record->settings.story_count.value_or(defaults.story_count)};
   }
 
+  // Registers a handler that decides from the ClusterView. It runs once the view is at least as new as the request.
+  template <typename Request, typename Handler>
+  void register_view_handler(Handler handler) {
+    node.server.register_handler<Request>(
+        [this, handler](const Request& request, const Responder<typename Request::Reply>& responder) {
+          cluster.refresh_view([=](const Result<void>& refreshed) {
+            refreshed ? handler(request, responder) : responder.send_error(refreshed.error());
+          });
+        });
+  }
+
   const NodeContext node;
   const CoordinatorOptions options;
   Session session{node.runtime, {node.self.address}};

@@ -29,7 +29,6 @@ class BatchingStore final : public MetadataStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     store_.list_keys(prefix, std::move(callback));
   }
-  void require_revision(Revision revision) override { store_.require_revision(revision); }
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override {
     return store_.watch_keys(prefix, revision, std::move(callback));

@@ -61,8 +61,7 @@ class MetadataWatch {
 // Belongs to one event loop. Each request's callback runs once, within a few seconds, unless the store is
 // destroyed first. A failed read is kUnavailable.
 //
-// etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read from an old state after a member's pause. A read therefore
-// fails if its reply is older than a revision that the store had reported, or had been told of, when the read began.
+// A guarded read costs etcd an entry in its Raft log, like a write; see RequestGuard.
 class MetadataStore {
  public:
   virtual ~MetadataStore() = default;
@@ -74,9 +73,6 @@ class MetadataStore {
   // Reads at most Transaction::kMaxOperationCount keys with one request.
   virtual void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) = 0;
   virtual void list_keys(const std::string& prefix, Callback<KeyListing> callback) = 0;
-
-  // Tells the store that another node has seen `revision` in the same generation of the metadata.
-  virtual void require_revision(Revision /*revision*/) {}
 
   // Yields the revision of the commit, or nullopt if a condition did not hold. Neither nullopt nor an error
   // proves that nothing was written: the store repeats slow requests, and one may commit even after the callback.

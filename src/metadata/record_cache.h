@@ -30,7 +30,9 @@ class RecordCache {
   using ChangeHandler = std::function<void(const Record* previous, const Record* current)>;
 
   RecordCache(Runtime& runtime, MetadataStore& store, std::string_view prefix, ChangeHandler on_change = {})
-      : on_change_(std::move(on_change)),
+      : store_(store),
+        prefix_(prefix),
+        on_change_(std::move(on_change)),
         watcher_(runtime, store, std::string(prefix),
                  {.on_listing = [this](const KeyListing& listing) { apply_listing(listing); },
                   .on_changes = [this](const std::vector<KeyChange>& changes) { apply_changes(changes); }}) {}
@@ -60,6 +62,16 @@ class RecordCache {
            (std::ranges::none_of(listing.entries, is_outdated) && list_deleted_keys(listing).empty());
   }
 
+  // Succeeds once the cache has every change that was committed before the call. It lists all keys, so it suits only
+  // a prefix with few of them.
+  void refresh_records(Callback<void> callback) {
+    store_.list_keys(prefix_, scope_.bind([this, callback = std::move(callback)](const Result<KeyListing>& listing) {
+      if (!listing) return callback(listing.error());
+      apply_listing(*listing);
+      callback({});
+    }));
+  }
+
   // Takes a record that the caller has read or written, unless the cache is newer, without waiting for the watch.
   void observe_record(const std::string& key, const StoredRecord<Record>& stored) {
     if (stored.record && stored.revision > revision_ && is_newer(key, stored.revision)) {
@@ -83,16 +95,18 @@ class RecordCache {
   }
 
   void apply_listing(const KeyListing& listing) {
+    if (listing.revision < revision_) return;
     for (const std::string& key : list_deleted_keys(listing)) erase_record(key);
     for (const KeyValue& entry : listing.entries) {
       if (is_newer(entry.key, entry.revision)) put_value(entry.key, entry.value, entry.revision);
     }
-    revision_ = listing.revision;
+    revision_ = listed_revision_ = listing.revision;
     is_loaded_ = true;
   }
 
   void apply_changes(const std::vector<KeyChange>& changes) {
     for (const KeyChange& change : changes) {
+      if (change.revision <= listed_revision_) continue;
       revision_ = change.revision;
       if (!is_newer(change.key, change.revision)) continue;
       change.value ? put_value(change.key, *change.value, change.revision) : erase_record(change.key);
@@ -116,11 +130,15 @@ class RecordCache {
     if (node && on_change_) on_change_(&node.mapped().record, nullptr);
   }
 
+  MetadataStore& store_;
+  const std::string prefix_;
   ChangeHandler on_change_;
   EntryMap entries_;
   Revision revision_;
+  Revision listed_revision_;  // The watch may still report changes through it.
   bool is_loaded_ = false;
   PrefixWatcher watcher_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog

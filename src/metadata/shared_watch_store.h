@@ -32,7 +32,6 @@ class SharedWatchStore final : public MetadataStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     store_.list_keys(prefix, std::move(callback));
   }
-  void require_revision(Revision revision) override { store_.require_revision(revision); }
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
     store_.commit_transaction(std::move(transaction), std::move(callback));
   }

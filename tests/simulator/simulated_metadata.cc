@@ -57,7 +57,7 @@ class SimulatedMetadata::Watch final : public MetadataWatch {
  private:
   bool is_stalled() const {
     return store_.faults_.is_stalled || !store_.network_.is_reachable(kMachineName, loop_.machine_name) ||
-           store_.frozen_states_.contains(loop_.machine_name);
+           store_.suspended_machines_.contains(loop_.machine_name);
   }
 
   void end_watch(const Error& error) {
@@ -125,7 +125,7 @@ class SimulatedMetadata::Client final : public GuardedStore {
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
     ++store_.get_key_traffic(key).read_count;
     send_read(std::move(callback), [this, key] {
-      std::optional<KeyValue> entry = read_key(key);
+      std::optional<KeyValue> entry = store_.get_key(key);
       if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
       return entry;
     });
@@ -137,7 +137,7 @@ class SimulatedMetadata::Client final : public GuardedStore {
     send_read(std::move(callback), [this, keys] {
       KeyLookups entries;
       for (const std::string& key : keys) {
-        const std::optional<KeyValue>& entry = entries.emplace_back(read_key(key));
+        const std::optional<KeyValue>& entry = entries.emplace_back(store_.get_key(key));
         if (entry) store_.get_key_traffic(key).sent_bytes += entry->value.size();
       }
       return entries;
@@ -147,21 +147,17 @@ class SimulatedMetadata::Client final : public GuardedStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     ++store_.get_key_traffic(prefix).read_count;
     send_read(std::move(callback), [this, prefix] {
-      KeyListing listing = read_keys(prefix);
+      KeyListing listing = store_.list_keys(prefix);
       for (const KeyValue& entry : listing.entries) store_.get_key_traffic(prefix).sent_bytes += entry.value.size();
       return listing;
     });
   }
 
-  void require_revision(Revision revision) override { min_read_revision_ = std::max(min_read_revision_, revision); }
-
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
     count_transaction(transaction);
     Request request = [this, transaction = std::move(transaction), callback = std::move(callback)](bool has_arrived) {
       if (has_arrived && is_guard_violated()) return report_violation(callback);
-      const Result<std::optional<Revision>> revision = execute_transaction(transaction, has_arrived);
-      if (guard_ && revision && *revision) require_revision(**revision);
-      send_reply(callback, revision);
+      send_reply(callback, execute_transaction(transaction, has_arrived));
     };
     if (store_.faults_.transaction_delay == 0s) return send_request(std::move(request));
     scheduler_.schedule_task(store_.faults_.transaction_delay, [this, request] { send_request(request); });
@@ -186,24 +182,6 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
  private:
   using Request = std::function<void(bool has_arrived)>;
-
-  const KeyListing* find_frozen_state() const {
-    const auto state = store_.frozen_states_.find(loop_.machine_name);
-    return state == store_.frozen_states_.end() ? nullptr : &state->second;
-  }
-
-  KeyListing read_keys(const std::string& prefix) const {
-    if (find_frozen_state() == nullptr) return store_.list_keys(prefix);
-    KeyListing listing = *find_frozen_state();
-    std::erase_if(listing.entries, [&](const KeyValue& entry) { return !entry.key.starts_with(prefix); });
-    return listing;
-  }
-
-  std::optional<KeyValue> read_key(const std::string& key) const {
-    if (find_frozen_state() == nullptr) return store_.get_key(key);
-    const std::vector<KeyValue> entries = read_keys(key).entries;
-    return !entries.empty() && entries.front().key == key ? std::optional(entries.front()) : std::nullopt;
-  }
 
   bool is_guard_violated() {
     if (!guard_) return false;
@@ -232,11 +210,9 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
   template <typename T, typename Read>
   void send_read(Callback<T> callback, Read read) {
-    send_request([this, callback = std::move(callback), read = std::move(read),
-                  min_revision = min_read_revision_](bool has_arrived) {
+    send_request([this, callback = std::move(callback), read = std::move(read)](bool has_arrived) {
       if (has_arrived && is_guard_violated()) return report_violation(callback);
-      const bool is_stale = find_frozen_state() != nullptr && find_frozen_state()->revision < min_revision;
-      send_reply(callback, has_arrived && !is_stale ? Result<T>(read()) : Result<T>(make_unavailable_error()));
+      send_reply(callback, has_arrived ? Result<T>(read()) : Result<T>(make_unavailable_error()));
     });
   }
 
@@ -286,7 +262,6 @@ class SimulatedMetadata::Client final : public GuardedStore {
   SeededRandom& random_;
   const SimulatedLoop& loop_;
   std::optional<MetadataGuard> guard_;
-  Revision min_read_revision_;
 };
 
 void SimulatedMetadata::destroy_content() {

@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -51,9 +52,9 @@ class SimulatedMetadata {
   // Makes every watch skip the changes that it has not sent yet, without an error. etcd before 3.4.31 can do so during
   // a compaction.
   void drop_unsent_changes();
-  // Until resume_members, the watches of `machine_name` are silent, and its reads are answered from the current state.
-  void freeze_member(const std::string& machine_name) { frozen_states_[machine_name] = list_keys(""); }
-  void resume_members() { frozen_states_.clear(); }
+  // Until resume_watches, the watches of `machine_name` are silent, while its requests succeed.
+  void suspend_watches(const std::string& machine_name) { suspended_machines_.insert(machine_name); }
+  void resume_watches() { suspended_machines_.clear(); }
 
   // Leaves a new, empty store. Requests that are on their way reach that one.
   void destroy_content();
@@ -83,7 +84,7 @@ class SimulatedMetadata {
   std::vector<std::vector<KeyChange>> history_{1};
   Revision compacted_revision_;
   std::vector<Watch*> watches_;
-  std::map<std::string, KeyListing> frozen_states_;  // By the name of the clients' machine.
+  std::set<std::string> suspended_machines_;
 };
 
 }  // namespace storylog

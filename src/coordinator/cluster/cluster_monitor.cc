@@ -6,6 +6,7 @@
 #include "coordinator/cluster/load_averages.h"
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
+#include "runtime/concurrent_loop.h"
 #include "schema/clock_messages.h"
 #include "schema/liveness_messages.h"
 
@@ -65,6 +66,24 @@ ClusterMonitor::ClusterMonitor(const NodeContext& node, Session& session)
 bool ClusterMonitor::is_loaded() const {
   return nodes_.is_loaded() && node_states_.is_loaded() && partitions_.is_loaded() &&
          std::ranges::all_of(polls_, [](const auto& entry) { return entry.second.has_result; });
+}
+
+void ClusterMonitor::refresh_view(const Callback<void>& callback) {
+  const auto refresh_cache = [this](size_t index, const Callback<void>& on_done) {
+    if (index == 0) return nodes_.refresh_records(on_done);
+    index == 1 ? node_states_.refresh_records(on_done) : partitions_.refresh_records(on_done);
+  };
+  run_operations(runtime_, 3, 3, scope_.bind(refresh_cache), scope_.bind([=, this](const Result<void>& refreshed) {
+    refreshed ? wait_for_first_polls(runtime_.get_monotonic_time(), callback) : callback(refreshed);
+  }));
+}
+
+void ClusterMonitor::wait_for_first_polls(MonotonicTime call_time, const Callback<void>& callback) {
+  const auto is_awaited = [&](const auto& entry) {
+    return !entry.second.has_result && entry.second.registration_time <= call_time;
+  };
+  if (std::ranges::none_of(polls_, is_awaited)) return callback({});
+  session_.schedule_task(10ms, scope_.bind([=, this] { wait_for_first_polls(call_time, callback); }));
 }
 
 bool ClusterMonitor::have_run_concurrently(const std::string& first_name, const std::string& second_name) const {

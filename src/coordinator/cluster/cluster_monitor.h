@@ -28,6 +28,9 @@ class ClusterMonitor {
   // Returns whether the records are loaded, and the first poll of every node has ended.
   bool is_loaded() const;
 
+  // Succeeds once the view has every record that was committed before the call, and every node's first poll has ended.
+  void refresh_view(const Callback<void>& callback);
+
   // Returns whether both registered nodes have answered a poll that was sent after both had registered.
   bool have_run_concurrently(const std::string& first_name, const std::string& second_name) const;
 
@@ -65,6 +68,7 @@ class ClusterMonitor {
   template <typename Request>
   void send_poll(NodeView& node, PollState& poll, const Request& request = {});
   void finish_poll(NodeView& node, PollState& poll, bool is_live);
+  void wait_for_first_polls(MonotonicTime call_time, const Callback<void>& callback);
   void query_coordinators();
   const std::vector<NodeStatus>& list_nodes(NodeRole role);
   void discard_derived_state();
@@ -81,6 +85,7 @@ class ClusterMonitor {
   RecordCache<NodeRecord> nodes_;
   RecordCache<NodeStateRecord> node_states_;
   RecordCache<PartitionRecord> partitions_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog

@@ -163,9 +163,8 @@ RecordMutation<NodeStateRecord> make_mutation(const std::string& name, bool is_r
 }  // namespace
 
 NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(context) {
-  RpcServer& server = context.node.server;
-  server.register_handler<ChangeNodeRequest>(std::bind_front(&NodeAdminService::change_node, this));
-  server.register_handler<ListNodesRequest>([this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
+  context.register_view_handler<ChangeNodeRequest>(std::bind_front(&NodeAdminService::change_node, this));
+  context.register_view_handler<ListNodesRequest>([this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
     responder.send_reply({describe_nodes(context_.cluster.get_view())});
   });
 }

@@ -86,7 +86,7 @@ void add_operator_actions(const ClusterView& view, ClusterStatus& status) {
 LossAdminService::LossAdminService(CoordinatorContext& context, StoryDriver& driver)
     : context_(context), driver_(driver) {
   RpcServer& server = context.node.server;
-  server.register_handler<ReopenPartitionRequest>(std::bind_front(&LossAdminService::reopen_partition, this));
+  context.register_view_handler<ReopenPartitionRequest>(std::bind_front(&LossAdminService::reopen_partition, this));
   server.register_handler<AcceptStoryLossRequest>([this](const AcceptStoryLossRequest& request,
                                                          const Responder<EmptyReply>& responder) {
     // A shard accepts the losses up to its clock, which may lag by the offset. A loss's time leads by it.
@@ -149,11 +149,11 @@ void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request, 
 
 void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, const LossLimits& limits,
                                          const Callback<void>& callback) {
-  // After a restore, an unknown chronicle may be one that the backup lacks.
-  if (chronicle && context_.node.unknown_ranges.empty() && context_.stories.find_story(*chronicle + '/') == nullptr)
-    return callback(make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", *chronicle));
   const auto accept_stories = [=, this](const Result<std::vector<StoryRecord>>& records) {
     if (!records) return callback(records.error());
+    // After a restore, an unknown chronicle may be one that the backup lacks.
+    if (chronicle && records->empty() && context_.node.unknown_ranges.empty())
+      return callback(make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", *chronicle));
     std::vector<std::string> paths;
     std::set<std::string_view> chronicles;
     for (const StoryRecord& record : *records) {
@@ -216,16 +216,20 @@ void LossAdminService::accept_loss(const std::string& path, const LossLimits& li
 
 void LossAdminService::abandon_segments(const std::string& path, const LossLimits& limits,
                                         const Callback<void>& callback) {
-  const StoryRecord* record = context_.stories.find_story(path);
-  std::vector<NodeEndpoint> mergers;
-  if (record != nullptr) mergers = rank_mergers(record->story.id, context_.cluster.get_mergers(), 1);
-  if (mergers.empty()) return context_.node.runtime.post_task(scope_.bind([callback] { callback({}); }));
-  AbandonLostSegmentsRequest request{
-      .story = record->story.id, .loss_time = limits.max_loss_time, .max_detection_time = limits.max_detection_time};
-  if (!is_registry_path(path) && record->state <= StoryState::kActive) request.shards = record->shards;
-  context_.session.get_rpc_client().call(
-      mergers.front().address, request, kMergerTimeout,
-      [callback](const Result<EmptyReply>& reply) { callback(reply ? Result<void>() : reply.error()); });
+  const auto on_read = [=, this](const Result<StoredRecord<StoryRecord>>& stored) {
+    if (!stored) return callback(stored.error());
+    const std::optional<StoryRecord>& record = stored->record;
+    if (!record) return callback({});
+    const std::vector<NodeEndpoint> mergers = rank_mergers(record->story.id, context_.cluster.get_mergers(), 1);
+    if (mergers.empty()) return callback({});
+    AbandonLostSegmentsRequest request{
+        .story = record->story.id, .loss_time = limits.max_loss_time, .max_detection_time = limits.max_detection_time};
+    if (!is_registry_path(path) && record->state <= StoryState::kActive) request.shards = record->shards;
+    context_.session.get_rpc_client().call(
+        mergers.front().address, request, kMergerTimeout,
+        [callback](const Result<EmptyReply>& reply) { callback(reply ? Result<void>() : reply.error()); });
+  };
+  read_record<StoryRecord>(context_.node.metadata, make_story_key(path), scope_.bind(on_read));
 }
 
 void LossAdminService::allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback) {

@@ -57,7 +57,11 @@ QuotaService::QuotaService(CoordinatorContext& context) : context_(context) {
   server.register_handler<SetQuotaRequest>(std::bind_front(&QuotaService::set_quota, this));
   server.register_handler<DescribeChronicleRequest>(
       [this](const DescribeChronicleRequest& request, const Responder<ChronicleDescription>& responder) {
-        responder.send_result(describe_chronicle(request.chronicle));
+        if (auto valid = validate_name("chronicle name", request.chronicle); !valid)
+          return responder.send_error(valid.error());
+        refresh_caches(request.chronicle, [=, this](const Result<void>& refreshed) {
+          responder.send_result(refreshed ? describe_chronicle(request.chronicle) : refreshed.error());
+        });
       });
   server.register_handler<GetUsageReportRequest>(
       [this](GetUsageReportRequest, const Responder<UsageReport>& responder) {
@@ -134,8 +138,17 @@ ChronicleDescription QuotaService::make_description(const std::string& chronicle
           .quota = context_.get_quota(chronicle)};
 }
 
+void QuotaService::refresh_caches(const std::string& chronicle, const Callback<void>& callback) {
+  const std::string key = make_quota_key(chronicle);
+  const auto on_read = [=, this](const Result<StoredRecord<QuotaRecord>>& stored) {
+    if (!stored) return callback(stored.error());
+    context_.quotas.observe_record(key, *stored);
+    context_.confirmer.confirm_stories(callback);
+  };
+  read_record<QuotaRecord>(context_.node.metadata, key, scope_.bind(on_read));
+}
+
 Result<ChronicleDescription> QuotaService::describe_chronicle(const std::string& chronicle) const {
-  if (auto valid = validate_name("chronicle name", chronicle); !valid) return valid.error();
   if (context_.stories.get_story_count(chronicle) == 0 &&
       context_.quotas.find_record(make_quota_key(chronicle)) == nullptr)
     return make_error(ErrorCode::kNotFound, "chronicle {:?} has no stories", chronicle);

@@ -28,6 +28,8 @@ class QuotaService {
 
   ChronicleLoads sum_loads() const;
   ChronicleDescription make_description(const std::string& chronicle, const ChronicleLoads& loads) const;
+  // Succeeds once the caches have the current quota and stories of `chronicle`.
+  void refresh_caches(const std::string& chronicle, const Callback<void>& callback);
   Result<ChronicleDescription> describe_chronicle(const std::string& chronicle) const;
   void set_quota(const SetQuotaRequest& request, const Responder<ChronicleDescription>& responder);
   UsageReport make_usage_report() const;

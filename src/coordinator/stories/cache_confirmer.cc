@@ -60,6 +60,17 @@ void CacheConfirmer::wait_for_confirmation(Freshness freshness, Task on_done) {
   if (!waiter_timer_->is_pending()) waiter_timer_->start(kWaiterPollInterval, [this] { resume_waiters(); });
 }
 
+void CacheConfirmer::confirm_stories(const Callback<void>& callback) {
+  wait_for_confirmation(Freshness::kCurrent, [this, callback, call_time = get_time()] {
+    if (confirmation_.start_time >= call_time) return callback({});
+    barrier_.wait_for_creations([this, callback](const Result<bool>& is_current) {
+      if (!is_current) return callback(is_current.error());
+      if (*is_current) return callback({});
+      callback(make_error(ErrorCode::kUnavailable, "the story cache of {} lags behind etcd", node_.self.name));
+    });
+  });
+}
+
 void CacheConfirmer::request_confirmation() {
   if (state_ == State::kSatisfied) {
     state_ = State::kAwaitingStore;

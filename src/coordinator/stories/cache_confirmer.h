@@ -35,6 +35,9 @@ class CacheConfirmer {
   // short timeout, so that lookups continue while the metadata store is down. With kCurrent, it first adopts the
   // confirmations of the live coordinators, which may have reported a later expiry.
   void wait_for_confirmation(Freshness freshness, Task on_done);
+  // Succeeds once the cache has every creation and deletion that was committed before the call, or is kUnavailable.
+  // An answer that rests on the absence of a cached story must wait for it.
+  void confirm_stories(const Callback<void>& callback);
   // See CreationBarrier.
   void wait_for_creations(Callback<bool> callback) { barrier_.wait_for_creations(std::move(callback)); }
 

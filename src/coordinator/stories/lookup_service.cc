@@ -91,8 +91,6 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
     return responder.send_result(make_resolve_reply(request, *cached));
   }
   if (request.creates_if_missing && !request.expected_story) return create_story(request, responder);
-  if (cached == nullptr && request.reports_lost_story && !context_.node.unknown_ranges.empty())
-    return check_story_loss(request, responder);
   if (cached == nullptr) return resolve_uncached_story(request, responder);
   if (cached->state == StoryState::kCreating && (is_expected || !request.expected_story)) {
     return driver_.delegate_or_create_story({request.path}, make_resolve_sender(request, responder));
@@ -100,15 +98,17 @@ void LookupService::resolve_story(const ResolveStoryRequest& request, const Resp
   driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, make_resolve_sender(request, responder));
 }
 
-void LookupService::check_story_loss(ResolveStoryRequest request, const Responder<ResolveStoryReply>& responder) {
+void LookupService::report_missing_story(const ResolveStoryRequest& request,
+                                         const Responder<ResolveStoryReply>& responder) {
+  if (!request.reports_lost_story || context_.node.unknown_ranges.empty())
+    return responder.send_error(make_missing_story_error(request.path, nullptr));
   if (pending_path_read_count_ >= kMaxPathReadCount) return responder.send_error(make_overload_error());
   ++pending_path_read_count_;
-  request.reports_lost_story = false;
   const auto on_read = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& stored) {
     --pending_path_read_count_;
     if (!stored) return responder.send_error(stored.error());
     if (!stored->record || stored->record->allows_claims(get_chronicle_name(request.path)))
-      return resolve_story(request, responder);
+      return responder.send_error(make_missing_story_error(request.path, nullptr));
     responder.send_error(make_error(ErrorCode::kDataLoss, "a recovery may have lost story {:?}", request.path));
   };
   read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, on_read);
@@ -119,8 +119,11 @@ void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,
   context_.confirmer.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
     if (!is_cache_current) return responder.send_error(is_cache_current.error());
     if (context_.stories.find_story(request.path) != nullptr) return resolve_story(request, responder);
-    if (*is_cache_current) return responder.send_error(make_missing_story_error(request.path, nullptr));
-    driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, make_resolve_sender(request, responder));
+    if (*is_cache_current) return report_missing_story(request, responder);
+    driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
+      const bool is_missing = !record && record.error().code == ErrorCode::kNotFound;
+      is_missing ? report_missing_story(request, responder) : make_resolve_sender(request, responder)(record);
+    });
   });
 }
 

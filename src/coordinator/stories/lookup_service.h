@@ -24,7 +24,8 @@ class LookupService {
   void register_confirmed_handler(void (LookupService::*handler)(const Request&,
                                                                  const Responder<typename Request::Reply>&));
   void resolve_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
-  void check_story_loss(ResolveStoryRequest request, const Responder<ResolveStoryReply>& responder);
+  // Sends kNotFound, or kDataLoss if a recovery may have lost the story. Requires that the story is absent from etcd.
+  void report_missing_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   void resolve_uncached_story(const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder);
   Callback<StoryRecord> make_resolve_sender(const ResolveStoryRequest& request,
                                             const Responder<ResolveStoryReply>& responder);

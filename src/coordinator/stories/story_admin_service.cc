@@ -138,13 +138,14 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   register_story_handler(&StoryAdminService::widen_window);
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
-        context_.confirmer.wait_for_confirmation(CacheConfirmer::Freshness::kCurrent, [=, this] {
-          responder.send_result(list_stories(context_.stories, request, responder));
+        context_.confirmer.confirm_stories([=, this](const Result<void>& confirmed) {
+          responder.send_result(confirmed ? list_stories(context_.stories, request, responder) : confirmed.error());
         });
       });
   context.node.server.register_handler<ListChroniclesRequest>(
       [this](const ListChroniclesRequest& request, const Responder<Page<ChronicleSummary>>& responder) {
-        context_.confirmer.wait_for_confirmation(CacheConfirmer::Freshness::kCurrent, [=, this] {
+        context_.confirmer.confirm_stories([=, this](const Result<void>& confirmed) {
+          if (!confirmed) return responder.send_error(confirmed.error());
           responder.send_reply(list_chronicles(context_.stories, request, responder));
         });
       });

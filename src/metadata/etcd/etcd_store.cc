@@ -28,9 +28,10 @@ class EtcdStore final : public GuardedStore {
         client_(runtime, network_, options) {}
 
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override {
-    read_range(codec_.encode_get_request(key), [callback = std::move(callback)](Result<etcd::RangePage> page) {
-      callback(take_first_entry(std::move(page)));
-    });
+    send_request(etcd::kRangeOperation, codec_.encode_get_request(key),
+                 [this, callback = std::move(callback)](const Result<json::object>& reply) {
+                   callback(take_first_entry(reply ? codec_.decode_range_reply(*reply) : reply.error()));
+                 });
   }
 
   void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override {
@@ -49,11 +50,11 @@ class EtcdStore final : public GuardedStore {
   }
 
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
-    extend_listing(prefix.size(), prefix, prefix, std::make_shared<KeyListing>(), std::move(callback));
-  }
-
-  void require_revision(Revision revision) override {
-    if (guard_) guard_->require_revision(revision);
+    const auto read_pages = [this, prefix, callback = std::move(callback)](const Result<json::object>& barrier) {
+      if (!barrier) return callback(barrier.error());
+      extend_listing(prefix.size(), prefix, prefix, std::make_shared<KeyListing>(), callback);
+    };
+    guard_ ? guard_->send_reads({}, read_pages) : read_pages(json::object());
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
@@ -90,11 +91,12 @@ class EtcdStore final : public GuardedStore {
     client_.send_request(operation.target, etcd::serialize_request(request), std::move(callback));
   }
 
-  void read_range(json::object request, Callback<etcd::RangePage> callback) {
-    send_request(etcd::kRangeOperation, std::move(request),
-                 [this, callback = std::move(callback)](const Result<json::object>& reply) {
-                   callback(reply ? codec_.decode_range_reply(*reply) : reply.error());
-                 });
+  void read_page(json::object request, Callback<etcd::RangePage> callback) {
+    const auto on_reply = [this, callback = std::move(callback)](const Result<json::object>& reply) {
+      callback(reply ? codec_.decode_range_reply(*reply) : reply.error());
+    };
+    if (guard_) return guard_->send_page_request(std::move(request), on_reply);
+    client_.send_request(etcd::kRangeOperation.target, etcd::serialize_request(request), on_reply);
   }
 
   // Reads the keys from `first_key` on that share the first `prefix_size` bytes of `page_prefix`. Every page is read at
@@ -123,7 +125,7 @@ class EtcdStore final : public GuardedStore {
       if (!page->has_more && page_prefix.size() == prefix_size) return callback(std::move(*listing));
       extend_listing(prefix_size, next_prefix, next_key, listing, callback, kMaxPageRetryCount);
     };
-    read_range(codec_.encode_list_request(page_prefix, first_key, listing->revision), on_page);
+    read_page(codec_.encode_list_request(page_prefix, first_key, listing->revision), on_page);
   }
 
   Runtime& runtime_;

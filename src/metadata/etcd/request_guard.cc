@@ -18,25 +18,38 @@ json::object encode_revision_condition(const std::string& encoded_key, const cha
 }  // namespace
 
 void RequestGuard::send_request(const Operation& operation, json::object request, Callback<json::object> callback) {
+  send_nested(operation, std::move(request), Ordering::kLog, std::move(callback));
+}
+
+void RequestGuard::send_page_request(json::object request, Callback<json::object> callback) {
+  send_nested(kRangeOperation, std::move(request), Ordering::kReadIndex, std::move(callback));
+}
+
+void RequestGuard::send_nested(const Operation& operation, json::object request, Ordering ordering,
+                               Callback<json::object> callback) {
   json::array operations;
   operations.emplace_back(json::object{}).as_object()[operation.request_field] = std::move(request);
   if (operation.is_write) operations.push_back(encode_put(codec_.encode_key(guard_.revision_marker_key), ""));
-  send_operations(std::move(operations), operation.is_write ? Revision() : min_read_revision_,
+  send_operations(std::move(operations), ordering,
                   [this, operation, callback = std::move(callback)](Result<json::object> reply) {
                     callback(reply ? unwrap_reply(operation, *reply) : reply.error());
                   });
 }
 
-void RequestGuard::send_operations(json::array operations, Revision min_revision, Callback<json::object> callback) {
+void RequestGuard::send_operations(json::array operations, Ordering ordering, Callback<json::object> callback) {
   const auto request = std::make_shared<json::object>();
   (*request)["compare"] = encode_conditions(true);
   (*request)["success"] = std::move(operations);
-  const auto on_reply = [this, request, min_revision, sent_value = guard_.cluster_value,
+  // The key never exists. Unlike a put, a deletion is also allowed while etcd has its space alarm.
+  if (ordering == Ordering::kLog)
+    (*request)["failure"].emplace_array().push_back(json::object{{"request_delete_range", codec_.encode_get_request("")}});
+  const Revision min_revision = ordering == Ordering::kLog ? Revision() : latest_revision_;
+  const auto on_reply = [this, request, ordering, min_revision, sent_value = guard_.cluster_value,
                          callback = std::move(callback)](Result<json::object> reply) {
     const Result<std::optional<Revision>> revision =
         reply ? MessageCodec::decode_transaction_reply(*reply) : reply.error();
     if (!revision) return callback(revision.error());
-    if (!*revision) return handle_mismatch(sent_value, request->at("success").as_array(), min_revision, callback);
+    if (!*revision) return handle_mismatch(sent_value, request->at("success").as_array(), ordering, callback);
     if (**revision < min_revision) {
       const Error error =
           make_error(ErrorCode::kUnavailable, "etcd at {} answered from revision={}, before revision={}",
@@ -51,7 +64,7 @@ void RequestGuard::send_operations(json::array operations, Revision min_revision
 }
 
 // A finalized upgrade changes the cluster's record, which must fail no request.
-void RequestGuard::handle_mismatch(const std::string& sent_value, json::array operations, Revision min_revision,
+void RequestGuard::handle_mismatch(const std::string& sent_value, json::array operations, Ordering ordering,
                                    const Callback<json::object>& callback) {
   const auto on_read = [=, this, operations = std::move(operations)](const Result<json::object>& reply) {
     const Result<RangePage> page = reply ? codec_.decode_range_reply(*reply) : reply.error();
@@ -61,7 +74,7 @@ void RequestGuard::handle_mismatch(const std::string& sent_value, json::array op
       return report_violation(callback);
     }
     guard_.cluster_value = entries.front().value;
-    send_operations(operations, min_revision, callback);
+    send_operations(operations, ordering, callback);
   };
   client_.send_request(kRangeOperation.target, serialize_request(codec_.encode_get_request(guard_.cluster_key)),
                        on_read);
@@ -69,7 +82,7 @@ void RequestGuard::handle_mismatch(const std::string& sent_value, json::array op
 
 void RequestGuard::observe_revision(Revision revision) {
   guard_.revisions.observed = std::max(guard_.revisions.observed, revision);
-  require_revision(revision);
+  latest_revision_ = std::max(latest_revision_, revision);
 }
 
 json::array RequestGuard::encode_conditions(bool is_revision_marker_current) const {

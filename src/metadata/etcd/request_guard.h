@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <string_view>
 
 #include "metadata/etcd/gateway_client.h"
@@ -9,8 +8,10 @@
 
 namespace storylog::etcd {
 
-// Enforces a MetadataGuard by nesting each operation in a transaction. A read stays read-only, and fails if its
-// reply is older than a revision that was observed or required before it began.
+// Enforces a MetadataGuard by nesting each operation in a transaction.
+//
+// etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a read-only request from an old state after a member's pause. So a
+// read passes through the Raft log like a write, although it changes nothing and takes no revision.
 class RequestGuard {
  public:
   // The references must outlive the guard.
@@ -19,27 +20,33 @@ class RequestGuard {
 
   // `operation` is kRangeOperation or kTransactionOperation. Yields the reply that it would get by itself.
   void send_request(const Operation& operation, json::object request, Callback<json::object> callback);
-  // Yields the reply of a transaction of `reads`.
+  // Yields the reply of a transaction of `reads`, which may be empty.
   void send_reads(json::array reads, Callback<json::object> callback) {
-    send_operations(std::move(reads), min_read_revision_, std::move(callback));
+    send_operations(std::move(reads), Ordering::kLog, std::move(callback));
   }
+  // Sends a range request that bypasses the Raft log, because it would block the member's writes. The reply is only as
+  // new as the latest one that this guard has received before the call.
+  void send_page_request(json::object request, Callback<json::object> callback);
 
   void observe_revision(Revision revision);
-  void require_revision(Revision revision) { min_read_revision_ = std::max(min_read_revision_, revision); }
   const KnownRevisions& get_revisions() const { return guard_.revisions; }
 
  private:
-  void send_operations(json::array operations, Revision min_revision, Callback<json::object> callback);
+  enum class Ordering : uint8_t { kLog, kReadIndex };
+
+  void send_nested(const Operation& operation, json::object request, Ordering ordering,
+                   Callback<json::object> callback);
+  void send_operations(json::array operations, Ordering ordering, Callback<json::object> callback);
   json::array encode_conditions(bool is_revision_marker_current) const;
   Result<json::object> unwrap_reply(const Operation& operation, json::object& reply);
-  void handle_mismatch(const std::string& sent_value, json::array operations, Revision min_revision,
+  void handle_mismatch(const std::string& sent_value, json::array operations, Ordering ordering,
                        const Callback<json::object>& callback);
   void report_violation(Callback<json::object> callback);
 
   GatewayClient& client_;
   const MessageCodec& codec_;
   MetadataGuard guard_;
-  Revision min_read_revision_;
+  Revision latest_revision_;  // Of any reply to this process.
 };
 
 }  // namespace storylog::etcd

@@ -20,8 +20,6 @@ LocalMirror::LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& sto
       [this, incarnation](const WaitForMirrorRequest& request, const Responder<EmptyReply>& responder) {
         if (request.incarnation != incarnation)
           return responder.send_error({ErrorCode::kUnavailable, "the node has restarted"});
-        // Coordinators get this request for every confirmed change, also while their own watch is silent.
-        store_.require_revision(request.revision);
         start_mirror();
         mirror_.value().wait_for_revision(request.revision, request.is_urgent, [responder](const Result<void>& result) {
           result ? responder.send_reply({}) : responder.send_error(result.error());

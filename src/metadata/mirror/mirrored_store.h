@@ -26,7 +26,6 @@ class MirroredStore final : public MetadataStore {
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
   void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override;
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override;
-  void require_revision(Revision revision) override { store_.require_revision(revision); }
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override;
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override;

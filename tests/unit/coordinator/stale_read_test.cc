@@ -1,40 +1,101 @@
-// A coordinator whose member of etcd answers reads from an old state, and whose watches are silent.
-#include "schema/admin_messages.h"
+// A coordinator whose watches are silent, and which gets no message from the other coordinators.
+#include "metadata/keys.h"
+#include "schema/quota_messages.h"
 #include "schema/route_messages.h"
-#include "unit/coordinator/cluster_fixture.h"
+#include "unit/coordinator/outdated_cache_fixture.h"
 
 namespace storylog {
 namespace {
 
-using StaleReadTest = ClusterFixture;
+using testing::AnyOf;
+using testing::Contains;
+using testing::Field;
+
+class StaleReadTest : public OutdatedCacheTest {
+ protected:
+  void SetUp() override {
+    OutdatedCacheTest::SetUp();
+    ASSERT_THAT(append_event("old/story", "first"), Succeeds());
+    simulator_.run_for(1s);
+    simulator_.get_metadata().suspend_watches(coordinator_names_[0]);
+    for (const size_t index : {1, 2}) cut_link(coordinator_names_[0], coordinator_names_[index]);
+    use_coordinator(1);
+  }
+
+  // Sends one attempt.
+  template <typename Request>
+  Result<typename Request::Reply> call_stale_coordinator(const Request& request) {
+    use_coordinator(0);
+    return wait_for_callback<typename Request::Reply>([&](auto callback) {
+      session_->get_rpc_client().call(cluster_->get_coordinators().front(), request, kTimeout, callback);
+    });
+  }
+
+  template <typename Request>
+  void expect_no_absence(const Request& request) {
+    EXPECT_THAT(call_stale_coordinator(request), AnyOf(Succeeds(), FailsWith(ErrorCode::kUnavailable)));
+  }
+
+  void register_keeper(const std::string& name) {
+    const NodeRecord record{.name = name, .address = name + ":7400", .role = NodeRole::kKeeper};
+    simulator_.get_metadata().put_key(make_node_key(name), serialize_versioned(record));
+  }
+};
 
 TEST_F(StaleReadTest, NewStoryIsNeverReportedAsMissing) {
-  start_cluster(3, 3);
-  ASSERT_THAT(append_event("lab/old", "first"), Succeeds());
-  simulator_.run_for(1s);
-  const Address stale_coordinator = cluster_->get_coordinators().front();
-  simulator_.get_metadata().freeze_member("coordinator-0");
-  simulator_.get_network().cut_link("writer", "coordinator-0");
-  SimulatedProcess& writer = simulator_.start_process("writer");
-  auto& writer_session = writer.emplace<Session>(writer, std::vector{cluster_->get_coordinators().back()});
   // Several stories, because the stale coordinator is the delegated creator of some.
   for (int index = 0; index < 6; ++index) {
     const std::string path = fmt::format("lab/new-{}", index);
-    const Result<ResolveStoryReply> created = wait_for_callback<ResolveStoryReply>([&](auto callback) {
-      writer_session.call_coordinator(ResolveStoryRequest{path, true}, kTimeout, callback);
-    });
+    use_coordinator(1);
+    const Result<ResolveStoryReply> created = call_coordinator(ResolveStoryRequest{path, true});
     ASSERT_THAT(created, Succeeds());
-    const auto expect_no_absence = [&]<typename Request>(const Request& request) {
-      const auto reply = wait_for_callback<typename Request::Reply>(
-          [&](auto callback) { session_->get_rpc_client().call(stale_coordinator, request, kTimeout, callback); });
-      EXPECT_THAT(reply, testing::AnyOf(Succeeds(), FailsWith(ErrorCode::kUnavailable))) << path;
-    };
     expect_no_absence(ResolveStoryRequest{path});
     expect_no_absence(GetStoryRequest{created->layout.story.id});
   }
-  simulator_.get_metadata().resume_members();
+  simulator_.get_metadata().resume_watches();
   ASSERT_THAT(append_event("lab/new-0", "first"), Succeeds());
   expect_operation_ids("lab/new-0", {"first"});
+}
+
+TEST_F(StaleReadTest, NewChronicleIsNeverReportedAsMissing) {
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory}), Succeeds());
+  expect_no_absence(DescribeChronicleRequest{"lab"});
+  expect_no_absence(AcceptStoryLossRequest{"lab"});
+}
+
+TEST_F(StaleReadTest, ListingsNeverOmitANewStory) {
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory}), Succeeds());
+  EXPECT_THAT(call_stale_coordinator(ListStoriesRequest{"lab"}), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(call_stale_coordinator(ListChroniclesRequest{}), FailsWith(ErrorCode::kUnavailable));
+  simulator_.get_metadata().resume_watches();
+  EXPECT_THAT(call_coordinator(ListStoriesRequest{"lab"})->items, Contains(Field(&StorySummary::path, kStory)));
+}
+
+TEST_F(StaleReadTest, DescriptionHasTheCurrentQuota) {
+  ASSERT_THAT(call_coordinator(SetQuotaRequest{"empty", {.story_count = 7}}), Succeeds());
+  const Result<ChronicleDescription> description = call_stale_coordinator(DescribeChronicleRequest{"empty"});
+  ASSERT_THAT(description, Succeeds());
+  EXPECT_EQ(description->quota.story_count, 7);
+}
+
+TEST_F(StaleReadTest, NewNodeIsNeverReportedAsMissing) {
+  register_keeper("drained");
+  expect_no_absence(ChangeNodeRequest{"drained", NodeChange::kDrain});
+  register_keeper("lost");
+  expect_no_absence(ChangeNodeRequest{"lost", NodeChange::kRemoveLost});
+}
+
+TEST_F(StaleReadTest, NodeListHasEveryNode) {
+  const size_t node_count = call_coordinator(ListNodesRequest{})->nodes.size();
+  register_keeper("new");
+  EXPECT_EQ(call_stale_coordinator(ListNodesRequest{})->nodes.size(), node_count + 1);
+}
+
+TEST_F(StaleReadTest, NewPartitionIsNeverReportedAsMissing) {
+  const PartitionRecord partition{.id = {999}};
+  simulator_.get_metadata().put_key(make_partition_key(partition.id), serialize_versioned(partition));
+  EXPECT_THAT(call_stale_coordinator(ReopenPartitionRequest{partition.id}), FailsWith(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(call_stale_coordinator(ReopenPartitionRequest{{1000}}), FailsWith(ErrorCode::kNotFound));
 }
 
 }  // namespace

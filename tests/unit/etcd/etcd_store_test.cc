@@ -107,17 +107,13 @@ TEST_F(EtcdTest, IdleWatchEndsOnceItsRevisionIsCompacted) {
   EXPECT_EQ(watch_error_code, ErrorCode::kExpired);
 }
 
-TEST_F(EtcdTest, ReadFailsIfItsReplyIsOlderThanARequiredRevision) {
+TEST_F(EtcdTest, GuardedReadsTakeNoRevision) {
   start_members(1);
-  write_keys({{"cluster", "id"}});
+  const Revision revision = write_keys({{"cluster", "id"}, {"key", "value"}});
   store->set_guard({"cluster", "id", "witness", "rolled_back"});
-  store->require_revision({list_keys("").revision.value + 1});
-  const auto listing = wait_for_result<KeyListing>([&](auto callback) { store->list_keys("", callback); });
-  ASSERT_FALSE(listing);
-  EXPECT_THAT(listing.error().message, HasSubstr("answered from revision="));
-  EXPECT_FALSE(wait_for_result<KeyLookups>([&](auto callback) { store->get_keys({"key"}, callback); }));
-  write_keys({{"key", "value"}});
-  EXPECT_TRUE(get_key("key"));
+  EXPECT_EQ(get_key("key").value().value, "value");
+  EXPECT_TRUE(wait_for_value<KeyLookups>([&](auto callback) { store->get_keys({"key"}, callback); }).at(0));
+  EXPECT_EQ(list_keys("key").revision, revision);
 }
 
 TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {
