@@ -42,7 +42,8 @@ void RequestGuard::send_operations(json::array operations, Ordering ordering, Ca
   (*request)["success"] = std::move(operations);
   // The key never exists. Unlike a put, a deletion is also allowed while etcd has its space alarm.
   if (ordering == Ordering::kLog)
-    (*request)["failure"].emplace_array().push_back(json::object{{"request_delete_range", codec_.encode_get_request("")}});
+    (*request)["failure"].emplace_array().push_back(
+        json::object{{"request_delete_range", codec_.encode_get_request("")}});
   const Revision min_revision = ordering == Ordering::kLog ? Revision() : latest_revision_;
   const auto on_reply = [this, request, ordering, min_revision, sent_value = guard_.cluster_value,
                          callback = std::move(callback)](Result<json::object> reply) {

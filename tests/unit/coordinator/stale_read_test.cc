@@ -73,7 +73,9 @@ TEST_F(StaleReadTest, ListingsNeverOmitANewStory) {
 
 TEST_F(StaleReadTest, DescriptionHasTheCurrentQuota) {
   ASSERT_THAT(call_coordinator(SetQuotaRequest{"empty", {.story_count = 7}}), Succeeds());
-  const Result<ChronicleDescription> description = call_stale_coordinator(DescribeChronicleRequest{"empty"});
+  expect_no_absence(DescribeChronicleRequest{"empty"});
+  simulator_.get_metadata().resume_watches();
+  const Result<ChronicleDescription> description = call_coordinator(DescribeChronicleRequest{"empty"});
   ASSERT_THAT(description, Succeeds());
   EXPECT_EQ(description->quota.story_count, 7);
 }
