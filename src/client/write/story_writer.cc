@@ -66,7 +66,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   Duration get_timeout() const { return options_.timeout; }
   size_t get_pending_bytes() const { return pending_bytes_; }
 
-  void append_event(const NewEvent& event, Duration timeout, AppendCallback&& callback) {
+  void append_event(const NewEvent& new_event, Duration timeout, AppendCallback&& callback) {
+    const NewEvent event = client::add_call_time(new_event, runtime_.get_wall_time());
     const EventView view = client::make_event_view(event);
     const Result<void> valid = client::validate_append(event, timeout);
     if (valid) {
@@ -393,8 +394,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                       error ? error->message : "its leader has not answered");
   }
 
-  void handle_attempt(const DeliveryState& delivery) override {
-    if (options_.on_attempt) options_.on_attempt(delivery.get_lowest_stamp());
+  bool accept_attempt(const DeliveryState& delivery) override {
+    return !options_.accept_attempt || options_.accept_attempt(delivery.get_lowest_stamp());
   }
 
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {
