@@ -4,13 +4,10 @@ The authors and a reviewer of the redesigns found these by reading their code. N
 
 | Case | Cause | Lead |
 |---|---|---|
-| `NOT_FOUND` from an old state | A node knows a lower bound of etcd's revision only from its own requests and those of the mirrors. Some administrative commands read a cache | Confirm each absence with a barrier |
-| A replay misses a deletion | A keeper can prove that a story never had a retention, and the client then does not wait for a coordinator; see [running-time](../running-time.md) | End the shards before the deletion is visible |
 | Later damage counts as accepted | The full load of the claims skips every lost range once a loss has been accepted | Compare each skipped range with the accepted ones |
 | No expiry behind a slow etcd | A step of the running time counts only within 5 s of the previous one, and `set-retention` is conditional on a key that changes every second | Scale both with etcd's latency |
 | `UNAVAILABLE` instead of `DATA_LOSS` | The claim loader does not pass on the cause of a failed read | Pass it on |
 | A slow bucket is unhealthy | The probe must finish within the status request | Accept a probe that began after the request, at the next status |
-| Slow coordinators count as a cut | The client stops waiting after 2 s | Relay the lookup through a keeper, and tell silence from a slow reply |
 
 ## Suspicions
 
