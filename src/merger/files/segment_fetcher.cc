@@ -81,7 +81,8 @@ void SegmentFetcher::fetch_manifest(StoryId story, const Extent& extent, Callbac
 }
 
 bool SegmentFetcher::is_saturated(bool uses_archive) const {
-  return uses_archive ? archive_fetch_count_ >= kSaturatedArchiveFetchCount : merged_fetch_count_ >= kSaturatedFetchCount;
+  return uses_archive ? archive_fetch_count_ >= kSaturatedArchiveFetchCount
+                      : merged_fetch_count_ >= kSaturatedFetchCount;
 }
 
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,

@@ -86,8 +86,8 @@ void IdFileCopier::copy_file(IdSlice slice, const NodeRecord& merger, const List
     return post_result(tiers_.runtime, callback,
                        make_error(ErrorCode::kUnavailable, "{} listed an id file of another slice", merger.name));
   }
-  const auto file = std::make_shared<PendingIdFile>(index_.get_directory(), slice, id_file.range,
-                                                    tiers_.runtime.generate_random());
+  const auto file =
+      std::make_shared<PendingIdFile>(index_.get_directory(), slice, id_file.range, tiers_.runtime.generate_random());
   const auto transfer = std::make_shared<Transfer>(Transfer{merger, {slice, id_file}, file, callback});
   write_pool_->compute_result(
       [file, id_count = estimate_id_count(slice, id_file), reserve_bytes = tiers_.options.disk_reserve_bytes / 2] {

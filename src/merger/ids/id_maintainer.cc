@@ -151,7 +151,8 @@ void IdMaintainer::repair_story(StoryId story, const CatalogRecordPointer& recor
   schedule_repair(story, record);
   const std::vector<IdSlice> slices = list_held_slices(story, record->id_slice_bits);
   const auto extend_slice = [=, this](size_t index, const Callback<void>& on_extended) {
-    indexer_.extend_index(slices[index], record->merged_through, tiers_.get_monotonic_time() + kRepairTimeSlice, on_extended);
+    indexer_.extend_index(slices[index], record->merged_through, tiers_.get_monotonic_time() + kRepairTimeSlice,
+                          on_extended);
   };
   run_operations(tiers_.runtime, slices.size(), SIZE_MAX, extend_slice, [=, this](const Result<void>& extended) {
     if (!extended) return callback(extended);
@@ -222,7 +223,8 @@ uint8_t IdMaintainer::plan_slice_bits(StoryId story) const {
     for (const IdFilePointer& id_file : id_files) id_count += id_file->id_count;
     slice_bits = std::max(slice_bits, slice.bit_count);
     if (id_count << slice.bit_count < tiers_.options.min_sliced_id_count) continue;
-    while (slice_bits < kMaxIdSliceBits && id_count >> (slice_bits - slice.bit_count) >= tiers_.options.max_ids_per_slice)
+    while (slice_bits < kMaxIdSliceBits &&
+           id_count >> (slice_bits - slice.bit_count) >= tiers_.options.max_ids_per_slice)
       ++slice_bits;
     // The first file starts at the epoch, so it says nothing about the rate.
     const std::chrono::duration<double> duration = id_files.back()->range.end - id_files.front()->range.end + 1s;

@@ -33,8 +33,8 @@ std::vector<IdSlice> list_current_slices(const CatalogRecords& records) {
   return slices;
 }
 
-void send_notifications(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records, ExtentSelection selection,
-                       const std::function<void(const IndexIdsReply&)>& callback) {
+void send_notifications(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
+                        ExtentSelection selection, const std::function<void(const IndexIdsReply&)>& callback) {
   const std::vector<NodeStatus> eligible = list_eligible_id_holders(tiers);
   std::map<std::string, std::vector<IndexIdsRequest>> requests_by_name;
   for (const IdSlice slice : slices) {

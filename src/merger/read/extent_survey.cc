@@ -147,7 +147,8 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
 
 void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
                     MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback) {
-  std::make_shared<Surveyor>(tiers, request, record, freshness, deadline, readable_from, std::move(callback))->start_round();
+  std::make_shared<Surveyor>(tiers, request, record, freshness, deadline, readable_from, std::move(callback))
+      ->start_round();
 }
 
 }  // namespace storylog

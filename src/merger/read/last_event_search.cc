@@ -14,7 +14,8 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
   void continue_before(Timestamp start) {
     if (has_enough_events()) return callback_(start);
     request_.end = search_.candidate_times.find_previous_end(start);
-    if (request_.end <= std::max(request_.position.timestamp, search_.readable_from) || tiers_.get_monotonic_time() >= search_.deadline)
+    if (request_.end <= std::max(request_.position.timestamp, search_.readable_from) ||
+        tiers_.get_monotonic_time() >= search_.deadline)
       return callback_(request_.position.timestamp);
     if (!reads_.empty()) return count_last_read();
     tiers_.locator.list_segments(

@@ -65,7 +65,8 @@ void PageRequestTable::schedule_review() {
   if (reads_.empty() || review_timer_->is_pending()) return;
   review_timer_->start(kReviewInterval, [this] {
     const MonotonicTime now = runtime_.get_monotonic_time();
-    std::erase_if(reads_, [now](const auto& entry) { return entry.second.page && now >= entry.second.rejoin_deadline; });
+    std::erase_if(reads_,
+                  [now](const auto& entry) { return entry.second.page && now >= entry.second.rejoin_deadline; });
     for (auto& [key, read] : reads_) review_waiters(read, now);
     schedule_review();
   });

@@ -113,13 +113,16 @@ void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentSurvey
   for (const RunSpan& span : runs->spans) matching_times.add_range(span.start, span.end);
   const auto on_start_found = [attempt, &targets, matching_times](const Result<Timestamp>& start) {
     if (!start) return attempt->callback(start.error());
-    if (*start < attempt->readable_from) return attempt->callback(PlanOutcome{.needs_archive = true});
+    if (std::max(*start, attempt->request.position.timestamp) < attempt->readable_from)
+      return attempt->callback(PlanOutcome{.needs_archive = true});
     add_times(targets.times, matching_times, *start);
     finish_plan(*attempt);
   };
   if (request.selection.mode != SelectionMode::kLast) return on_start_found(request.position.timestamp);
   find_start_of_last_events(
-      tiers_, segments_, {request, std::move(matching_times), attempt->freshness, attempt->deadline, attempt->readable_from}, on_start_found);
+      tiers_, segments_,
+      {request, std::move(matching_times), attempt->freshness, attempt->deadline, attempt->readable_from},
+      on_start_found);
 }
 
 void ScanPlanner::finish_plan(Attempt& attempt) {

@@ -26,7 +26,10 @@ Result<void> validate_request(const ReadTierRequest& request) {
 }  // namespace
 
 TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber& scrubber)
-    : tiers_(tiers), requests_(tiers.runtime, scans, std::bind_front(&TierReadService::send_page, this)), scrubber_(scrubber), tail_probe_(tiers) {
+    : tiers_(tiers),
+      requests_(tiers.runtime, scans, std::bind_front(&TierReadService::send_page, this)),
+      scrubber_(scrubber),
+      tail_probe_(tiers) {
   tiers.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
   tiers.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
 }
@@ -39,19 +42,19 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
 
 void TierReadService::send_page(const ReadTierRequest& request, const Result<TierPage>& page,
                                 const Responder<ReadTierReply>& responder) {
-    if (!page && page.error().code == ErrorCode::kDataLoss)
-      scrubber_.inspect_position(request.story, request.position.timestamp);
-    if (!page) return responder.send_error(page.error());
-    const TierWatermarks watermarks = get_watermarks(*page->record);
-    const ReadTierReply reply{page->next_position,
-                              watermarks.merged_through,
-                              watermarks.archived_through,
-                              page->blocks,
-                              page->slices ? page->slices->assign_mergers(tiers_.directory) : std::vector<TierSlice>(),
-                              page->lost_ranges,
-                              page->record->ids_expired_through};
-    if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
-    responder.send_reply(reply, page->records);
+  if (!page && page.error().code == ErrorCode::kDataLoss)
+    scrubber_.inspect_position(request.story, request.position.timestamp);
+  if (!page) return responder.send_error(page.error());
+  const TierWatermarks watermarks = get_watermarks(*page->record);
+  const ReadTierReply reply{page->next_position,
+                            watermarks.merged_through,
+                            watermarks.archived_through,
+                            page->blocks,
+                            page->slices ? page->slices->assign_mergers(tiers_.directory) : std::vector<TierSlice>(),
+                            page->lost_ranges,
+                            page->record->ids_expired_through};
+  if (request.tier && reply.next_position == request.position) return read_empty_tail(request, reply, responder);
+  responder.send_reply(reply, page->records);
 }
 
 void TierReadService::read_empty_tail(const ReadTierRequest& request, const ReadTierReply& reply,

@@ -50,16 +50,18 @@ std::vector<NodeEndpoint> SliceFetch::list_nodes() {
 }
 
 void SliceFetch::send_attempt(const NodeEndpoint& node) {
-  request_tier_page(context_.get_session(), call_, node, request_, [this, node](const Result<ReadTierReply>& reply, SharedBytes bytes) {
-        if (const Result<void> valid = check_block_page(reply, request_.position, bytes.size()); !valid) {
-          return call_.report_failure(node.name, valid.error());
-        }
-        call_.report_merger_page(node.name);
-        for (const TimeRange& range : reply->lost_ranges) context_.report_lost_range(story_.layout.story.path, range);
-        on_reply_(*reply, node);
-        decode_page(*reply, std::move(bytes));
-        context_.schedule_story_update(story_.index);
-      });
+  request_tier_page(context_.get_session(), call_, node, request_,
+                    [this, node](const Result<ReadTierReply>& reply, SharedBytes bytes) {
+                      if (const Result<void> valid = check_block_page(reply, request_.position, bytes.size()); !valid) {
+                        return call_.report_failure(node.name, valid.error());
+                      }
+                      call_.report_merger_page(node.name);
+                      for (const TimeRange& range : reply->lost_ranges)
+                        context_.report_lost_range(story_.layout.story.path, range);
+                      on_reply_(*reply, node);
+                      decode_page(*reply, std::move(bytes));
+                      context_.schedule_story_update(story_.index);
+                    });
 }
 
 void SliceFetch::handle_call_failure(const Error& error) {

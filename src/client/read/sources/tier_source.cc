@@ -66,7 +66,9 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
                           .includes_lost_ranges = story_.skips_lost,
                           .selection = story_.selection};
   limit_selection(request, context_.get_parameters().unselected_times);
-  request_tier_page(context_.get_session(), call_, node, std::move(request), [this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {
+  request_tier_page(
+      context_.get_session(), call_, node, std::move(request),
+      [this, node_name = node.name](const Result<ReadTierReply>& reply, SharedBytes records) {
         const Result<void> accepted = accept_reply(reply, std::move(records));
         context_.get_allowance().record_reply(!accepted && accepted.error().code == ErrorCode::kOverloaded);
         has_failed_attempt_ = !accepted && (has_failed_attempt_ || accepted.error().code != ErrorCode::kOverloaded);
