@@ -79,6 +79,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
+- [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 
 ## Tiers and the archive

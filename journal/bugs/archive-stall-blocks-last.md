@@ -12,8 +12,10 @@ Only the scheduling changes, so no answer does, and there is no cost.
 
 **Tests.** `StalledArchiveTest.LastMergedEventIsReadable` and `LastCountAboveTheMergedEventCountOccupiesNoMergedSlot`.
 
-**Open.** With a filter or `skip_lost`, only the search shows whether it needs the archive. Classifying by the end would let such reads occupy the slots of merged
-reads while they wait for the archive, which would block claims and retries again. A read also keeps its class with `tier`, if it needs the events of a segment that its end divides,
-or if a manifest in its range may have a loss. `StalledArchiveTest.KnownIssueLastIsBlockedIfItMustDecodeEventsToCountThem` shows it.
+**Second fix.** With a filter or `skip_lost`, only the search shows whether it needs the archive, so such reads stayed blocked. Every plan for `last` whose
+range ends in merged segments now starts in a merged slot, and reads no archived extent. If it finds too few events, it queues again for an archive
+slot, which repeats the count of the merged ones. This replaces the rule above. A range with a manifest that may list a loss always needs the archive, because
+the answer depends on that manifest.
 
-**Untried.** A plan could start in a slot for merged reads, and queue for an archive slot when it first needs an archived manifest, run table or segment.
+**Tests.** `StalledArchiveTest.LastMergedEventIsReadableIfEventsMustBeDecodedToCountThem` was the expected failure, and
+`AFilterThatMatchesNoMergedEventOccupiesNoMergedSlot` covers the second queue.

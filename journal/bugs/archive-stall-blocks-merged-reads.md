@@ -15,4 +15,4 @@ down, and with splits, windows and retentions.
 
 **Test.** `ReadLoad.ReadsOfAStalledArchiveDoNotBlockReadsOfMergedRanges`.
 
-**Untried.** Both classes still share the queues, which thousands of simultaneous archive reads can fill.
+The classes now have [separate queues](../restarting-agents.md) too.

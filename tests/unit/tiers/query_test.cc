@@ -317,12 +317,13 @@ TEST_F(Query, LastWithSkipLostReplacesEventsThatAreLostDuringTheReplay) {
   archive_rounds(4, 200, kKiB);
   const Extent lost = get_catalog_record().extents.back();
   const ReplayOptions options{.page_bytes = 4 * kKiB, .skip_lost = true, .last = 500};
-  // The count reads the last segment first, and the scan reads it last.
-  SimulatedObjectStore& store = simulator_.get_object_store();
-  const uint64_t counted_bytes = store.get_read_bytes() + 2 * lost.bytes.size_bytes;
+  // The count reads the last segment before the first page, and the scan reads it last. The mergers' caches hold it.
+  const MonotonicTime start_time = session_->get_runtime().get_monotonic_time();
   const std::function<void()> remove_counted_object = [&] {
-    if (store.get_read_bytes() < counted_bytes) return simulator_.schedule_task(10us, remove_counted_object);
-    store.get_objects().erase(make_archive_key(lost.file));
+    if (!session_->get_node_health().has_sent_page_since(layout_.mergers.front().name, start_time))
+      return simulator_.schedule_task(10us, remove_counted_object);
+    simulator_.get_object_store().get_objects().erase(make_archive_key(lost.file));
+    for (Host* merger : list_mergers()) merger->process->kill();
   };
   remove_counted_object();
   const ReplayOutcome outcome = run_replay(options);

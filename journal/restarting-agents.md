@@ -1,0 +1,28 @@
+# Many cold reads of the archive at once
+
+**Problem.** Agents restart together, and each begins with `latest` or a filtered replay of its story. On 0.4.0, with three mergers and 100 ms of
+S3 latency, 104 agents waited a median of 23 s for `latest` and 74 s for an hour's crashes. Of 900, 351 and 695 failed with "queued for more
+than 1s". The mergers used half a core each. Four limits met:
+
+| Limit | Effect | Now |
+|---|---|---|
+| 16 threads for archive reads, each fetching its ranges one by one | 160 requests a second per merger | 256 threads, which start on demand. Ranges under 256 KiB apart share a request, and the others are concurrent |
+| No cache for the blocks of a segment above 16 KiB | Each agent of a story fetched the same blocks | 512 MiB of verified blocks, with shared fetches. Equal requests also share one scan |
+| A read that had waited for 1 s was refused | It moved to the end of another merger's queue, until its timeout | It waits, in round-robin order of the connections |
+| A silent merger is hedged after 250 ms, and a cold read takes three requests | Every merger did every read | A "queued" reply after 125 ms, and then every 500 ms |
+
+## Choices
+
+Only the chosen options were built.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How a client learns that its read is queued | A progress frame in the RPC layer: every caller and guard would have to know it | An ordinary reply. The client repeats the request, which joins the same read |
+| When a merger sends it | Always: a merger with a hung disk or a cut link to the archive would keep its clients forever | If an archive request or a read of that queue has succeeded in the last second. A running read gets them for 3 s at most |
+| What replaces the 1 s limit, which kept mergers from [serving callers that had gone](tier-reads.md) | The client's deadline in the request: a read can wait longer than its timeout now | A queued read is dropped once nobody has repeated its request for 1 s |
+| A full queue | Refuse the newest read: one client could lock out all others | Refuse the newest read of the client that has the most |
+| Bulk replays and the cache | Cache everything: one replay would evict what agents share, and copy each byte once more on the event loop | Their slices bypass it. So do the blocks of large merged segments, which their holder's page cache has |
+| 256 threads | Start all at once: most mergers never need them, and small machines limit threads | A pool starts 16, and one more whenever a job finds all of them busy |
+
+A queued client no longer tries other mergers, even idle ones. Stories are spread over the mergers by rank, so that matters only if many
+agents read one story with different filters.
