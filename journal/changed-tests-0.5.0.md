@@ -13,19 +13,19 @@ The worst come first. Only rows 1 and 2 describe a change of behaviour; the othe
 | 1 | `test_a_damaged_header_is_reported_and_blocks_no_event` lost its case "emptied" | An empty or zeroed header is [never damage](bugs/spool-false-data-loss.md), even after a flush has synced it. The synced end is lost with it, so a segment that is also cut between frames would be sent without an error. 0.4.0 reported `DATA_LOSS`, which `outages.md` still promises for a truncated file | Flush, empty the header, cut the segment between frames, and expect `DATA_LOSS`. That needs a mark of the first sync outside the header; without one, the manual must state the exception |
 | 2 | `guarantees.md`, fault model; `SlowLookupTest` | A client counts as cut off after 2 s without a reply, although one slow reply was meant to be no cut. The tests that expect no expired event pause the coordinators for 1.5 s; the one with 2.5 s reads another story meanwhile. The sentence also admits events of a deleted story, for which the user manual of 0.4.0 made no exception | `ReturnsNoExpiredEvent` and `MissesNoDeletion` with a pause of 5 s and a longer `timeout`, as expected failures with a known issue until a replay waits for that timeout |
 | 3 | `HistoryChecker::may_be_dropped_id` | `EXPIRED` for any append with a generated id to a story with a retention, at any age. `record_result` fills in the id that the library generated, so this includes first attempts. 0.4.0 allowed it only for deleted stories | Record whether the caller passed the id. Accept the error only then or for a resend, and only if `may_have_expired` holds for the horizon. A checker test with a first attempt that gets `EXPIRED` |
-| 4 | `LeaseChecker::check_winner` and `check_result` | An incomplete status without its payload or result skips the checks for a winning call, `unchanged_since` and a winner after a finish, also without a loss. Nothing in the checker requires a lease's status to be complete | Match the take by its owner and the finish by its generation, and skip only the comparison of bytes. After the faults heal, list every claim and require `complete` unless data may be lost |
-| 5 | `EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry` lost `finish_count > 0` | Every finish starts after the expiry, so the test passes without a race. Its mutation was deleted too | Move the finish from before the expiry to after it, and require that each side wins some rounds |
-| 6 | `LeaseChecker::has_matching_event` | Every pending take of the claim is ignored for a winner. `ConditionCheck` ignores only the one with the winner's nonce | Record the nonce or the payload, and add a checker test in which another call's pending take precedes a winner |
+| 4 | `LeaseChecker::check_winner` and `check_result` | An incomplete status without its payload or result skips the checks for a winning call, `unchanged_since` and a winner after a finish, also without a loss. Nothing in the checker requires a lease's status to be complete | Match the take by its owner and the finish by its generation, and skip only the comparison of bytes. After the faults heal, list every claim and require `complete` unless data may be lost. **Restored.** |
+| 5 | `EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry` lost `finish_count > 0` | Every finish starts after the expiry, so the test passes without a race. Its mutation was deleted too | Move the finish from before the expiry to after it, and require that each side wins some rounds. **Restored.** `...SucceedsAroundTheExpiry` has the race. |
+| 6 | `LeaseChecker::has_matching_event` | Every pending take of the claim is ignored for a winner. `ConditionCheck` ignores only the one with the winner's nonce | Record the nonce or the payload, and add a checker test in which another call's pending take precedes a winner. **Restored.** |
 | 7 | `is_resent_to_new_story` in `check_uniqueness` | A resent event may be stored twice in a recreated story, even if both copies lie on one side of the deletion | Require a deletion between the two timestamps, with a checker test for both cases |
-| 8 | `check_checkpoint_count` and `DetectsOneExtraCheckpoint`, deleted | The simulation accepts any number of checkpoints and finish references, and exempts them from the check for equal payloads. One fixed scenario, `LoadStartsAtTheCheckpointOfAnIdleClaim`, counts checkpoints | Per story, allow one checkpoint for each event of a call, and one checkpoint or reference for each claim and full load |
-| 9 | `test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up` | It passes if the leader remembers the claim, and no other assertion requires a claim's refusal to name `story accept-loss` | Restart the leader first, and require the message as before |
+| 8 | `check_checkpoint_count` and `DetectsOneExtraCheckpoint`, deleted | The simulation accepts any number of checkpoints and finish references, and exempts them from the check for equal payloads. One fixed scenario, `LoadStartsAtTheCheckpointOfAnIdleClaim`, counts checkpoints | Per story, allow one checkpoint for each event of a call, and one checkpoint or reference for each claim and full load. **Restored.** A checkpoint must follow an event of a call, except in stories with a retention or an accepted loss. |
+| 9 | `test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up` | It passes if the leader remembers the claim, and no other assertion requires a claim's refusal to name `story accept-loss` | Restart the leader first, and require the message as before. **Restored.** |
 | 10 | `RefusesAndRepairsAHeaderWithAChangedByte` | It covers only the newest header. Released headers get one changed byte, in the story path | The same loop over the samples `spool_header` and `spool_header_2` |
 | 11 | `test_future_event_of_a_story_that_is_newer_than_the_backup_is_lost` | The lost range may reach 7,210 s ahead instead of 5,400 s, although timestamps lead by only 10 s | Read 3,700 s ahead in the case with the long window, and 60 s ahead in the others |
 | 12 | `test_client_says_that_a_released_server_is_too_old` | Any `protocol_version=`, although `errors.md` says that the message names both versions | Require both numbers for each release |
 | 13 | `list_remaining_files` in `test_spool.py` | `*.done` files also after a writer has sent its own log, as in `test_a_writer_outlasts_its_timeout_and_its_buffer` and `test_a_sent_spool_is_closed_with_its_last_writer` | Require an empty directory in those two |
 | 14 | `test_deletion_does_not_wait_for_an_event_in_the_future` | The event is 9 s ahead instead of 1,800 s, and the test has no time limit of its own. `StoryLifecycleTest` keeps the long case | Require that the deletion returns before the event's timestamp |
-| 15 | `TakeFailsAtItsTimeout` | The message need not name the `timeout` | Require both the timeout and the time at which the range closes |
-| 16 | `check_statuses` in `test_released_clusters.py` | Any later `expires_at` after an upgrade | Require at most the current time plus the lease |
+| 15 | `TakeFailsAtItsTimeout` | The message need not name the `timeout` | Require both the timeout and the time at which the range closes. **Restored.** |
+| 16 | `check_statuses` in `test_released_clusters.py` | Any later `expires_at` after an upgrade | Require at most the current time plus the lease. **Restored.** |
 
 ## Required by a design
 

@@ -94,6 +94,8 @@ struct ClaimUpdate {
   Duration timeout = std::chrono::seconds(10);
   // For kFinish: atomically also stores the result as an event of this kind, with the claim's run id.
   std::optional<std::string> kind{};
+  // With `kind`, replaces the result as the payload of that event. A release can then have a `kind` too.
+  std::optional<std::string> event_payload{};
 };
 
 }  // namespace storylog

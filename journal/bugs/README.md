@@ -39,6 +39,7 @@
 - [chronicle-deletion-stops](chronicle-deletion-stops.md): `chronicle delete` did not continue after a timeout
 - [chronicle-omits-unknown-range](chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [chronicles-exhaust-index](chronicles-exhaust-index.md): Four busy chronicles exhausted the keepers' index
+- [claim-suspicions](claim-suspicions.md): Suspected bugs of claims and `storylog run`
 - [claim-two-results](claim-two-results.md): Two owners and two results when a claim's events expire
 - [claim-without-first-steps](claim-without-first-steps.md): A claim without its first 17 steps was won again although later ones survived
 - [client-input-edges](client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers

@@ -8,9 +8,13 @@ owner learns of that only at its next renewal, 200 s after the last.
 **Cause.** `LeaseRenewer::handle_renewal` schedules the next renewal from the lease in its own last reply. It also ends if that reply has no lease,
 so it would miss a lease that is added later.
 
-**Fix.** A renewal with `lease` makes the same client's renewers of that generation renew at once, whatever its outcome, and their reply has the new lease.
+**Fix.** A keep-alive marks the claim, and asks the leader at least every 10 s. Between the renewals of a long lease, that stores no event. In a marked claim, a renewal
+never moves the lease's end to less than 30 s ahead, so the keep-alive learns of the new lease in time. A claim without a lease is renewed every 10 s.
 
-**Not fixed.** A renewer learns of a lease that another client sets only at its next renewal. A bound of 10 s on the interval would store 20 times as many
-events for `lease=600`, and still miss `lease=1`. The renewer of a claim without a lease still ends at once.
+| Other option | Why not |
+|---|---|
+| Renew at once if the same client sets the lease, which was the first fix | It misses other clients |
+| A long poll at the leader | A paused leader holds it while its successor accepts the shorter lease |
+| Never end a lease earlier than the keep-alive's last renewal has promised | A job that replaces its launcher's lease of an hour by 30 s would be taken over only after that hour |
 
-**Test.** `test_keep_alive_follows_a_shorter_lease` in `tests/integration/python/test_claim_interactions.py`.
+**Tests.** `test_keep_alive_follows_a_shorter_lease` and `RenewerFollowsALeaseThatAnotherClientSets`.

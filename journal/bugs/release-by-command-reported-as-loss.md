@@ -9,8 +9,9 @@ ends the renewals silently.
 **Cause.** `has_holder_ended_claim`, in both `run_command.cc` and `LeaseRenewer`, recognizes a release by another process only while the claim still
 has that generation. So a renewal after the next take would also stop a command that is still running.
 
-**Fix.** If the claim has a later generation, `LeaseRenewer` looks for the release among the events of kind `claim` between its last renewal and
-that take. The search delays the report of a real takeover, so it ends after 2 s, and a release that cannot be read by then counts as a loss. `run` has no
-check of its own any more: a call that fails with `LEASE_LOST` makes the client's renewers of that generation renew at once, and `run` waits for their result.
+**Fix.** Each take records which of the earlier generations were released, so the reply with `LEASE_LOST` tells. It lists the last eight that were not,
+because a claim that serves as a lock has many releases between two renewals. A first fix searched the events for up to 2 s, which delayed the report of a real
+takeover and failed without mergers. `run` has no check of its own: a call that fails with `LEASE_LOST` makes the client's renewers of that generation renew at once, and
+`run` waits for their result.
 
-**Test.** `test_run_accepts_a_release_by_its_command_before_the_next_take` in `tests/integration/python/test_claim_interactions.py`.
+**Tests.** `test_run_accepts_a_release_by_its_command_before_the_next_take` and `RecognizesAReleaseByAnotherProcessWithoutAnyRead`.

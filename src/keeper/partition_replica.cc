@@ -291,7 +291,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
     partition_.log.trim_prefix(*snapshot_index);
   }
   if (partition_.state.has_open_claims())
-    partition_.keeper.claims.coordinator_probe.continue_probing(/*has_client=*/false);
+    partition_.keeper.claims.coordinator_probe.continue_probing(/*is_leader=*/leadership_ != nullptr);
   if (!leadership_) return;
   if (std::optional<std::string> cause = find_stall_cause()) {
     leadership_->proposer.abandon_replies();

@@ -94,6 +94,18 @@ Result<Duration> parse_lease_clock(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "invalid lease_clock {:?}", text);
 }
 
+Result<std::vector<uint64_t>> decode_generations(const JsonMember& member) {
+  const Result<std::vector<std::string>> texts = decode_string_list(member);
+  if (!texts) return texts.error();
+  if (texts->size() > kMaxUnreleasedGenerationCount)
+    return make_error(ErrorCode::kInvalidArgument, "{} has {} elements", member.name, texts->size());
+  std::vector<uint64_t> generations;
+  for (const std::string& text : *texts) {
+    if (auto parsed = parse_value(text, generations.emplace_back()); !parsed) return parsed.error();
+  }
+  return generations;
+}
+
 Result<void> decode_member(const JsonMember& member, PayloadMembers& members) {
   const auto [name, text] = std::pair(member.name, member.text);
   ClaimRecord& record = members.record;
@@ -117,6 +129,10 @@ Result<void> decode_member(const JsonMember& member, PayloadMembers& members) {
   if (name == "finished_at") return assign_result(parse_timestamp(text), record.finished_at);
   if (name == "result_id") return parse_value(text, record.result_id);
   if (name == "result_hash") return parse_value(text, record.result_hash);
+  if (name == "result_kind") return parse_value(text, record.result_kind);
+  if (name == "extended_at") return assign_result(parse_timestamp(text), record.extended_at);
+  if (name == "kept_alive") return parse_value(text, record.is_kept_alive);
+  if (name == "unreleased") return assign_result(decode_generations(member), record.unreleased_generations);
   if (name == "payload") return parse_value(text, members.payload);
   if (name == "payload_base64") return assign_result(decode_base64(text), members.payload);
   if (name == "take_step") return parse_value(text, members.take_number);
@@ -137,8 +153,8 @@ std::optional<PayloadMembers> decode_members(std::string_view object) {
     return std::nullopt;
   // Any writer could store such an event before release 0.5.0, and the leader repeats these members in its own.
   ClaimRecord& record = members.record;
-  for (const std::string& text :
-       {record.id, record.pool, record.result_id, members.run_id.value_or(""), members.payload_id.value_or("")}) {
+  for (const std::string& text : {record.id, record.pool, record.result_id, record.result_kind,
+                                  members.run_id.value_or(""), members.payload_id.value_or("")}) {
     if (!validate_text_field("member", text)) return std::nullopt;
   }
   if (!validate_text_field("nonce", record.nonce)) record.nonce.clear();
@@ -218,6 +234,11 @@ std::string encode_claim_event(const ClaimEvent& event, std::string_view operati
   append_time("taken_at", record.taken_at, timestamp);
   append_time("updated_at", record.updated_at, timestamp);
   append_time("fenced_until", record.fenced_until, Timestamp());
+  append_time("extended_at", record.extended_at, Timestamp());
+  if (record.is_kept_alive) output += R"(,"kept_alive":true)";
+  if (!record.unreleased_generations.empty())
+    output += fmt::format(R"(,"unreleased":["{}"])", fmt::join(record.unreleased_generations, R"(",")"));
+  if (!record.result_kind.empty()) append_member(output, "result_kind", record.result_kind);
   if (record.lease) {
     append_member(output, "lease", format_duration(*record.lease));
     append_time("lease_start", record.lease_start, timestamp);

@@ -32,6 +32,11 @@ Result<void> validate_take(const ChangeClaimRequest& request) {
 
 }  // namespace
 
+bool ClaimRecord::was_released_by(uint64_t earlier_generation) const {
+  return !unreleased_generations.empty() && earlier_generation > unreleased_generations.front() &&
+         earlier_generation < generation && std::ranges::count(unreleased_generations, earlier_generation) == 0;
+}
+
 Result<void> validate_claim_change(const ChangeClaimRequest& request) {
   const ClaimAction action = request.action;
   if (request.lease && (*request.lease <= 0ns || *request.lease > kMaxClaimLease))
@@ -41,6 +46,10 @@ Result<void> validate_claim_change(const ChangeClaimRequest& request) {
                       action == ClaimAction::kTake ? "payload" : "result", request.payload->size(),
                       kMaxClaimPayloadBytes);
   }
+  if (request.event_payload && request.event_payload->size() > kMaxClaimPayloadBytes) {
+    return make_error(ErrorCode::kInvalidArgument, "event_payload has {} bytes; the limit is {}",
+                      request.event_payload->size(), kMaxClaimPayloadBytes);
+  }
   const std::string result_kind = request.result_kind.value_or("");
   for (const Result<void>& valid : {
            require_condition(action <= ClaimAction::kFinish, "the claim's action is unknown"),
@@ -48,7 +57,13 @@ Result<void> validate_claim_change(const ChangeClaimRequest& request) {
                              "a release or finish takes no lease"),
            require_condition(!request.payload || action == ClaimAction::kTake || action == ClaimAction::kFinish,
                              "only a finish takes a result"),
-           require_condition(!request.result_kind || action == ClaimAction::kFinish, "only a finish takes a kind"),
+           require_condition(!request.result_kind || action == ClaimAction::kFinish ||
+                                 (action == ClaimAction::kRelease && request.event_payload),
+                             "only a finish takes a kind"),
+           require_condition(!request.event_payload || request.result_kind, "event_payload needs a kind"),
+           require_condition(!request.keeps_alive || action == ClaimAction::kRenew,
+                             "only a renewal keeps a claim alive"),
+           require_condition(!request.known_lease || request.keeps_alive, "known_lease needs keeps_alive"),
            require_condition(!is_claim_kind(result_kind), "the kinds claim and claim-renewal are reserved for claims"),
            require_condition(!request.requests_bound || action == ClaimAction::kRenew,
                              "only a renewal returns a stamp bound"),

@@ -2,6 +2,7 @@
 // another keeper of its partition relays them if `allows_forwarding` is set. See docs/internals/claims.md.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -26,6 +27,9 @@ constexpr Duration kMaxClaimDeadlineLead = 10min;
 // How far ChangeClaimReply::stamp_bound may lie ahead of the leader's clock.
 constexpr Duration kMaxStampBoundLead = 30s;
 constexpr size_t kMaxListedClaimCount = 4096;
+// A keep-alive learns of a new lease within a third of this time.
+constexpr Duration kLeaseChangeNotice = 30s;
+constexpr size_t kMaxUnreleasedGenerationCount = 8;
 
 enum class ClaimPhase : uint8_t {
   kTaken = 1,  // Its owner can update it, even after the lease has expired.
@@ -46,7 +50,7 @@ struct ClaimRecord {
   Timestamp taken_at;
   std::string
       payload_id;        // The operation id of the event at `taken_at`. Empty if the take is known to have no payload.
-  Timestamp updated_at;  // The stamp of the last call's event. The claim ends when the story expires it.
+  Timestamp updated_at;  // The stamp of the last call's event.
   std::optional<Duration> lease;
   Timestamp lease_start;   // With `lease`, its start on the partition clock,
   Duration lease_clock{};  // and on the story's lease clock.
@@ -54,12 +58,24 @@ struct ClaimRecord {
   Timestamp finished_at;
   std::string result_id;     // The operation id of the event at `finished_at`. Empty if the claim has no result.
   uint64_t result_hash = 0;  // compute_hash64 of the result.
+  std::string result_kind;   // Of the event that the finish or release has stored besides its own. May be empty.
+  Timestamp extended_at;     // The stamp of a checkpoint that has kept the claim from ending during its lease.
+  // A keep-alive has renewed this generation, so no renewal makes the lease end within kLeaseChangeNotice unless it
+  // would have ended earlier.
+  bool is_kept_alive = false;
+  // Ascending. Each earlier generation that is above the first of these, and is none of them, was released.
+  std::vector<uint64_t> unreleased_generations;
 
+  // The claim ends when the story expires the events at this time.
+  Timestamp get_retention_start() const { return std::max(updated_at, extended_at); }
+  // Returns whether the holder of `earlier_generation` is known to have released the claim.
+  bool was_released_by(uint64_t earlier_generation) const;
   bool operator==(const ClaimRecord&) const = default;
 
   STORYLOG_FIELDS((1, id), (2, phase), (3, owner), (4, generation), (5, nonce), (6, run_id), (7, pool), (8, taken_at),
                   (9, payload_id), (10, updated_at), (11, lease), (12, lease_start), (13, lease_clock),
-                  (14, fenced_until), (15, finished_at), (16, result_id), (17, result_hash))
+                  (14, fenced_until), (15, finished_at), (16, result_id), (17, result_hash), (18, result_kind),
+                  (19, extended_at), (20, is_kept_alive), (21, unreleased_generations))
 };
 
 // A claim, and its state by the leader's clocks.
@@ -139,12 +155,16 @@ struct ChangeClaimRequest {
   bool requests_bound = false;
   // A finish also stores its result, or an empty payload, as an event of this kind with the claim's run id.
   std::optional<std::string> result_kind;
+  std::optional<std::string> event_payload;  // See ClaimUpdate::event_payload.
+  bool keeps_alive = false;                  // The renewal sets ClaimRecord::is_kept_alive.
+  // With `keeps_alive`, the renewal stores nothing if the claim is kept alive already, and has this lease.
+  std::optional<Duration> known_lease;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, epoch), (4, allows_forwarding), (5, nonce), (6, deadline),
                   (7, min_timestamp), (8, action), (9, claim_id), (10, owner), (11, lease), (12, payload), (13, run_id),
                   (14, unchanged_since), (15, unchanged_kinds), (16, unchanged_run_ids), (17, pool), (18, pool_limit),
                   (19, may_have_former_claim), (20, generation), (21, taken_at), (22, requests_bound),
-                  (23, result_kind))
+                  (23, result_kind), (24, event_payload), (25, keeps_alive), (26, known_lease))
 };
 
 // Checks the fields from `action` on. Every failure is kInvalidArgument.
@@ -163,7 +183,7 @@ struct ListClaimsReply {
   // The story may have claims for which is_unleased_first_take holds. Such a claim is held unless the table or a finish
   // overrides it, so a listing of the held claims must then request all `states`.
   bool has_unleased_claims = false;
-  Timestamp expired_through;  // The claims with a lower `updated_at` have ended.
+  Timestamp expired_through;  // The claims with a lower ClaimRecord::get_retention_start have ended.
   Timestamp lost_through;     // As in ChangeClaimReply.
 
   STORYLOG_FIELDS((1, rejection), (2, claims), (3, has_more), (4, pending_claim_ids), (5, complete_through),

@@ -221,12 +221,13 @@ def test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up(tmp
         with cluster.keep_killed(*mergers):
             for name in mergers:
                 cluster.wipe_node(name)
+        with cluster.keep_killed(*cluster.list_node_names("keeper")):
+            pass  # The leader would remember the claim.
         cluster.wait_for_record(reports_only_lost_merged_files, "status")
-        result = cluster.run_client_command(
-            "claim", CLAIM_STORY, "merged-claim", "--owner=second", "--timeout=3s", expected_status=None
+        refusal = cluster.run_client_command(
+            "claim", CLAIM_STORY, "merged-claim", "--owner=second", "--timeout=3s", expected_status=1
         ).record
-        # The leader may remember the claim.
-        assert result.get("owner") == "first" or "storylog story accept-loss" in result["message"]
+        assert "storylog story accept-loss" in refusal["message"]
 
         cluster.run_client_command("story", "accept-loss", CLAIM_STORY)
         assert not check_range(cluster, CLAIM_STORY, *ranges[CLAIM_STORY])

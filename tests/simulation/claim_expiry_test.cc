@@ -110,6 +110,28 @@ TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry) {
   }
 }
 
+// The cutoff rises once a second, so the rounds start at every offset from the step that ends the claim.
+TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAroundTheExpiry) {
+  call_coordinator(CreateStoryRequest{kStory, {.retention = 2s}});
+  constexpr int kRoundCount = 40;
+  int finish_count = 0;
+  for (int round = 0; round < kRoundCount; ++round) {
+    claim_id = fmt::format("job-{}", round);
+    ASSERT_TRUE(take_claim(first, "first")->won);  // Only its expiry frees a claim without a lease.
+    simulator.run_for(1800ms + 60ms * round);
+    std::optional<ClaimResult> finish;
+    const ClaimResult take = run_operation(second, {kStory, {claim_id, "second"}}, [&] {
+      simulator.run_for(100us * (round % 8));
+      finish.emplace(update_claim(first, ClaimAction::kFinish));
+    });
+    ASSERT_TRUE(take) << take.error().message;
+    ASSERT_NE(take->won, finish.value().has_value()) << "round=" << round;
+    finish_count += take->won ? 0 : 1;
+  }
+  EXPECT_GT(finish_count, 0);
+  EXPECT_LT(finish_count, kRoundCount);
+}
+
 TEST_F(ClaimExpiryTest, LeaseOfALongClaimHoldsAfterEveryPause) {
   call_coordinator(CreateStoryRequest{kStory, {.retention = 3s}});
   for (Duration pause = 0ms; pause < 2500ms; pause += 200ms) {

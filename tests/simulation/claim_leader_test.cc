@@ -183,6 +183,36 @@ TEST_F(ClaimLeaderTest, LeasePausesWithoutACoordinator) {
   EXPECT_LT(measure_takeover(), 12s);
 }
 
+TEST_F(ClaimLeaderTest, OutagesOfTheCoordinatorsCostALeaseNoTime) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 1s}), HasVerdict(kApplied));
+  for (const Duration outage : {1500ms, 4000ms, 2000ms}) {
+    simulator.get_network().isolate_machine("coordinator-0");
+    for (const Timestamp end = simulator.get_time() + outage; simulator.get_time() < end; simulator.run_for(100ms))
+      ASSERT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+    simulator.get_network().heal_all();
+    simulator.run_for(250ms);
+    ASSERT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  }
+  EXPECT_LT(measure_takeover(), 3s);
+}
+
+TEST_F(ClaimLeaderTest, ClaimOutlastsTheRetentionAndALeaderWhileItsLeaseIsPaused) {
+  create_story({.retention = 4s});
+  ASSERT_THAT(run_call({.lease = 3s}), HasVerdict(kApplied));
+  {
+    const BackPressureNotice notice{get_shard().partition, "the disk is full", kPath};
+    const PeriodicTimer timer(session.get_runtime(), 100ms,
+                              [&] { session.get_rpc_client().notify(get_route().keepers.front().address, notice); });
+    simulator.run_for(200ms);
+    EXPECT_THAT(run_call({.action = kRenew}, 30s), HasClaimError(ErrorCode::kOverloaded));
+    EXPECT_LE(replay_events().size(), 3);
+  }
+  kill_leader();
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  EXPECT_LT(measure_takeover(), 3500ms);
+}
+
 TEST_F(ClaimLeaderTest, LeasePausesDuringBackPressure) {
   create_story();
   ASSERT_THAT(run_call({.lease = 10s}), HasVerdict(kApplied));
@@ -263,6 +293,25 @@ TEST_F(ClaimLeaderTest, FinishStoresItsResultAsAnEventOfTheRun) {
   EXPECT_EQ(std::tie(results[0].run_id, results[0].payload), std::tuple("run", "0.9"));
 }
 
+TEST_F(ClaimLeaderTest, RepeatedFinishFailsIfItAddsAKind) {
+  create_story();
+  ASSERT_THAT(run_call({}), HasVerdict(kApplied));
+  ASSERT_THAT(run_call({.action = kFinish, .payload = "0.9"}), HasVerdict(kApplied));
+  const ChangeClaimReply reply = run_call({.action = kFinish, .payload = "0.9", .result_kind = "result"});
+  ASSERT_THAT(reply, HasClaimError(ErrorCode::kLeaseLost));
+  EXPECT_THAT(reply.error.value().message, testing::HasSubstr(R"(no event of kind "result")"));
+}
+
+TEST_F(ClaimLeaderTest, OnlyTheHoldersFirstReleaseStoresItsEvent) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied));
+  const ChangeClaimRequest release{.action = kRelease, .result_kind = "exit", .event_payload = "1"};
+  for (int count = 0; count < 2; ++count, kill_leader()) ASSERT_THAT(run_call(release), HasVerdict(kApplied));
+  ASSERT_THAT(run_call({.owner = "second"}), HasVerdict(kApplied));
+  EXPECT_THAT(run_call(release), HasClaimError(ErrorCode::kLeaseLost));
+  EXPECT_THAT(replay_events({.kinds = {"exit"}}), testing::ElementsAre(testing::Field(&Event::payload, "1")));
+}
+
 TEST_F(ClaimLeaderTest, ConditionCountsOnlyItsRunsAndNoRenewal) {
   create_story();
   ASSERT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied));
@@ -286,6 +335,21 @@ TEST_F(ClaimLeaderTest, LateEventMakesAPendingTakeStale) {
   EXPECT_THAT(*reply->value(), HasVerdict(kStale));
   EXPECT_THAT(run_call(other), HasVerdict(kApplied));
   EXPECT_EQ(run_call({.owner = "second"}).claim.value().record.generation, 1);
+}
+
+TEST_F(ClaimLeaderTest, PendingTakeRevokesAMemberOnlyOnceItWins) {
+  create_story({.acceptance_window = 5s});
+  ASSERT_THAT(run_call({.claim_id = "member", .lease = 1ms, .pool = "gpus", .pool_limit = 1}), HasVerdict(kApplied));
+  const ChangeClaimRequest renewal{.action = kRenew, .claim_id = "member", .lease = 8s};
+  for (const ClaimVerdict verdict : {kStale, kPoolFull, kApplied}) {
+    simulator.run_for(9s);
+    const auto reply = start_pending_take({.lease = 1h, .pool = "gpus", .pool_limit = 1});
+    if (verdict == kStale) append_event({.timestamp = pending_request.unchanged_since});
+    if (verdict == kPoolFull) ASSERT_THAT(run_call(renewal), HasVerdict(kApplied));
+    simulator.run_until([&] { return reply->has_value(); });
+    EXPECT_THAT(*reply->value(), HasVerdict(verdict));
+    EXPECT_THAT(run_call(renewal), HasVerdict(verdict == kApplied ? kFailed : kApplied));
+  }
 }
 
 TEST_F(ClaimLeaderTest, FailoverCancelsAPendingTakeAndItsRetryWins) {
@@ -354,6 +418,28 @@ TEST_F(ClaimLeaderTest, AcceptanceDoesNotApplyToSegmentsThatAreLostBeforeTheLoad
     EXPECT_THAT(run_call({.claim_id = "new"}), HasClaimError(ErrorCode::kDataLoss));
     call_coordinator(AcceptStoryLossRequest{kPath});
   }
+  EXPECT_THAT(run_call({.claim_id = "new"}), HasVerdict(kApplied));
+}
+
+TEST_F(ClaimLeaderTest, AcceptanceDoesNotApplyToBlocksThatAreDamagedBeforeTheLoad) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied));
+  simulator.run_for(5s);
+  const AcceptShardLossRequest acceptance{get_shard().partition, get_shard().id, {}, /*may_have_lost_range=*/true};
+  ASSERT_TRUE(wait_for_result<ControlReply>(
+      [&](auto callback) { session.call_leader(acceptance.partition, acceptance, 10s, callback); }));
+  for (const char* name : {"merger-0", "merger-1"}) {
+    SimulatedMachine& machine = cluster.get_host(name).machine;
+    machine.cut_power();
+    for (const auto& [path, content] : machine.get_disk().take_snapshot().files) {
+      // A segment starts with its first block, and its index stays intact.
+      if (path.contains("/segments/")) machine.get_disk().find_file(path)->flip_bit(80);
+    }
+  }
+  simulator.run_for(10s);
+  EXPECT_THAT(run_call({.owner = "second"}), HasClaimError(ErrorCode::kDataLoss));
+  EXPECT_THAT(run_call({.claim_id = "new"}), HasClaimError(ErrorCode::kDataLoss));
+  call_coordinator(AcceptStoryLossRequest{kPath});
   EXPECT_THAT(run_call({.claim_id = "new"}), HasVerdict(kApplied));
 }
 

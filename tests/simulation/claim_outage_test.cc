@@ -223,5 +223,51 @@ TEST_F(LeaseRenewerTest, EndsWithoutAnErrorIfAnotherOwnerFollowsItsRelease) {
   EXPECT_TRUE(end.value());
 }
 
+TEST_F(LeaseRenewerTest, RecognizesAReleaseByAnotherProcessWithoutAnyRead) {
+  simulator.get_network().isolate_machine("agent-0");
+  ASSERT_TRUE(update_claim(second, ClaimAction::kRelease));
+  for (int count = 0; count < 3; ++count, simulator.run_for(5s))
+    ASSERT_TRUE(take_claim(second, "second", {.lease = 1s})->won);
+  for (const char* name : {"merger-0", "merger-1"}) simulator.get_network().isolate_machine(name);
+  simulator.get_network().reconnect_machine("agent-0");
+  simulator.run_until([this] { return end.has_value(); });
+  EXPECT_TRUE(end.value());
+}
+
+TEST_F(LeaseRenewerTest, DoesNotCountAnOutageTowardsALaterRefusal) {
+  ASSERT_TRUE(update_claim(second, ClaimAction::kRenew, {.lease = 10s}));
+  simulator.run_for(1s);
+  simulator.get_network().isolate_machine("agent-0");
+  simulator.run_for(15s);
+  ASSERT_TRUE(update_claim(second, ClaimAction::kRenew));
+  call_coordinator(SetRetentionRequest{kStory, 10s});  // It refuses each renewal.
+  simulator.get_network().reconnect_machine("agent-0");
+  simulator.run_for(4s);
+  call_coordinator(SetRetentionRequest{kStory, 1h});
+  simulator.run_for(20s);
+  ASSERT_FALSE(end);
+  call_coordinator(SetRetentionRequest{kStory, 10s});
+  EXPECT_THAT(wait_for_error(), testing::AnyOf(ErrorCode::kInvalidArgument, ErrorCode::kLeaseLost));
+}
+
+// The parameter is the claim's first lease.
+struct LeaseChangeTest : ClaimTest, testing::WithParamInterface<std::optional<Duration>> {};
+
+TEST_P(LeaseChangeTest, RenewerFollowsALeaseThatAnotherClientSets) {
+  call_coordinator(CreateStoryRequest{kStory, {.retention = 1h}});
+  ASSERT_TRUE(take_claim(first, "first", {.lease = GetParam()})->won);
+  std::optional<LeaseRenewer> renewer;
+  renewer.emplace(first, kStory, ClaimHolder{claim_id, "first", 1}, [](const Result<void>&) { ADD_FAILURE(); });
+  simulator.run_for(61s);
+  if (GetParam() == 10min) EXPECT_EQ(replay_events({.filter = {.kinds = {"claim-renewal"}}}).size(), 1);
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(update_claim(second, ClaimAction::kRenew, {.lease = 1s}));
+  for (int count = 0; count < 200; ++count, simulator.run_for(200ms)) ASSERT_FALSE(take_claim(second, "second")->won);
+  renewer.reset();
+  simulator.run_for(1300ms);
+  EXPECT_TRUE(take_claim(second, "second")->won);
+}
+
+INSTANTIATE_TEST_SUITE_P(Leases, LeaseChangeTest, testing::Values(std::nullopt, 20s, 10min));
+
 }  // namespace
 }  // namespace storylog::simulation

@@ -244,6 +244,7 @@ TEST_F(PendingClaimTest, TakeFailsAtItsTimeout) {
   const ClaimResult result = take_claim(second, "second", {.timeout = 10s});
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, testing::HasSubstr("whose range closes at"));
+  EXPECT_THAT(result.error().message, testing::HasSubstr("timeout=10s"));
   EXPECT_GE(simulator.get_time() - start_time, 9900ms);
   EXPECT_LE(simulator.get_time() - start_time, 10100ms);
 }

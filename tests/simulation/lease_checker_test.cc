@@ -103,6 +103,45 @@ TEST_F(LeaseCheckerTest, DetectsMissingAndRepeatedResultEvents) {
   expect_violation("one result: the story has 2");
 }
 
+TEST_F(LeaseCheckerTest, ChecksStatusesWithoutTheirPayloadOrResult) {
+  for (LeaseCall& call : history.leases) {
+    call.status.value().complete = false;
+    call.status.value().payload.reset();
+  }
+  history.leases[2].won = false;
+  history.leases[2].status.value().result.reset();
+  history.leases[1].unchanged_since = make_timestamp(15);
+  expect_violation("one result");
+  expect_violation("unchanged since");
+  history.leases[0].won = false;
+  expect_violation("one winner");
+}
+
+TEST_F(LeaseCheckerTest, DetectsWinnerAfterThePendingTakeOfAnotherCall) {
+  const auto add_pending_take = [this](int64_t time, const std::string& nonce) {
+    events.insert(
+        {.timestamp = make_timestamp(time),
+         .content = {.kind = "claim", .claim_event_type = ClaimEventType::kPendingTake, .claim_nonce = nonce}});
+  };
+  history.leases[1].unchanged_since = make_timestamp(16);
+  for (const int64_t time : {17, 20}) add_pending_take(time, "winner");
+  EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+  add_pending_take(18, "other");
+  expect_violation("unchanged since");
+}
+
+TEST_F(LeaseCheckerTest, DetectsOneExtraCheckpoint) {
+  history.has_final_replay = true;
+  const auto add_event = [this](ClaimEventType type) {
+    events.insert({.timestamp = Timestamp(std::chrono::minutes(events.size())), .content = {.claim_event_type = type}});
+  };
+  using enum ClaimEventType;
+  for (const ClaimEventType type : {kTake, kTake, kCheckpoint, kFinish, kCheckpoint}) add_event(type);
+  EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+  add_event(kCheckpoint);
+  expect_violation("checkpoints");
+}
+
 TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {
   history.leases[1].unchanged_since = make_timestamp(15);
   expect_violation("unchanged since");

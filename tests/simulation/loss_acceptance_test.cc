@@ -141,6 +141,23 @@ TEST_F(LossAcceptanceTest, LaterLossOfEarlierClaimsIsNotAccepted) {
   EXPECT_EQ(count_won_claims("new", "second"), kClaimCount);
 }
 
+TEST_F(LossAcceptanceTest, LoadOfClaimsFromALostPartitionFailsWithDataLoss) {
+  ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 10min}}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
+  const std::vector<ShardDescriptor> sources = list_shards();
+  ASSERT_TRUE(run_operation(session_, {kStory, {"run", "first"}, ClaimAction::kTake, {.lease = 1h}})->won);
+  append_to_every_shard();
+  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 1}));
+  const PartitionId open_partition = list_shards().front().partition;
+  const PartitionId lost_partition = sources[can_lose_log(sources[0].partition, open_partition) ? 0 : 1].partition;
+  ASSERT_TRUE(can_lose_log(lost_partition, open_partition));
+  wipe_nodes(list_members(lost_partition));
+  simulator_.run_for(20s);
+  const ClaimResult result = run_claim("run", "second");
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kDataLoss) << result.error().message;
+}
+
 TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 40s}}));
   wipe_nodes(list_members(list_shards().front().partition));

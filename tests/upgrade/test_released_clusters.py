@@ -1,5 +1,6 @@
 """Opens the cluster directories that released versions wrote."""
 
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
@@ -60,7 +61,7 @@ def check_selections(cluster, record):
             assert cluster.replay_events(story, f"--end={verdict['end']}", *arguments) == expected_events
 
 
-def check_statuses(cluster, expected_statuses, *claim_ids, **options):
+def check_statuses(cluster, expected_statuses, *claim_ids, held_lease=timedelta(days=3650), **options):
     """The upgrade starts every lease again, because no owner could renew it while the cluster was stopped."""
 
     def list_settled_claims():
@@ -73,6 +74,9 @@ def check_statuses(cluster, expected_statuses, *claim_ids, **options):
         status = statuses[claim_id]
         assert status | {"expires_at": expected["expires_at"]} == expected
         assert status["expires_at"] >= expected["expires_at"] if expected["expires_at"] else not status["expires_at"]
+        if status["expires_at"]:
+            lease = timedelta(seconds=1) if status["state"] == "expired" else held_lease
+            assert datetime.fromisoformat(status["expires_at"]) <= datetime.now(UTC) + lease
 
 
 def check_claims(cluster, record):
@@ -85,7 +89,7 @@ def check_claims(cluster, record):
         check_statuses(cluster, expected_statuses, *expected_statuses)
         check_statuses(cluster, expected_statuses)
     for story, expected_statuses in record.get("conditional_claims", {}).items():
-        check_statuses(cluster, expected_statuses, *expected_statuses, story=story)
+        check_statuses(cluster, expected_statuses, *expected_statuses, held_lease=timedelta(days=365), story=story)
     for claim_id, expected in record.get("pending_claims", {}).items():
         status = list_claims(cluster, claim_id, story=WINDOW_STORY)[claim_id]
         assert [status["state"], status["owner"], status["generation"]] == expected

@@ -17,6 +17,7 @@ namespace storylog::cli {
 namespace {
 
 constexpr int kStartFailureStatus = 127;
+constexpr const char* kExitKind = "exit";
 constexpr Duration kRetryDelay = 250ms;
 
 struct RunArguments {
@@ -58,32 +59,36 @@ std::vector<std::string> list_variables(const ClaimArguments& arguments, const C
           fmt::format("STORYLOG_CLAIM_GENERATION={}", holder.generation)};
 }
 
+// kLeaseLost ends `renewals` too, with success if the holder has released or finished the claim.
+bool has_holder_ended_claim(const ClaimResult& result, const KeepAlive& renewals) {
+  return !result && result.error().code == ErrorCode::kLeaseLost && renewals.wait();
+}
+
 ExitStatus record_exit(const Story& story, const Claim& claim, const KeepAlive& renewals, int exit_status,
                        Output& output) {
   const ClaimHolder holder{claim.operation_id, claim.owner, claim.generation, claim.timestamp};
-  // A replaced owner stores no event, even if it has not noticed the takeover yet.
-  const ClaimResult renewal = call_until_answered([&] { return story.renew_claim(holder); });
-  // kLeaseLost ends `renewals` too, with success if the command itself has released or finished the claim.
-  const bool is_ended = !renewal && renewal.error().code == ErrorCode::kLeaseLost && renewals.wait();
-  if (!renewal && !is_ended) return report_claim_error(renewal.error(), output);
-
   const std::string payload = json::serialize(json::object{{"id", holder.operation_id},
                                                            {"owner", holder.owner},
                                                            {"generation", holder.generation},
                                                            {"exit_status", exit_status}});
-  const std::string operation_id =
-      fmt::format("exit/{:016x}/{}", compute_hash64(holder.operation_id), holder.generation);
-  const AppendResult appended = call_until_answered(
-      [&] {
-        return story.append({.payload = payload, .kind = "exit", .run_id = claim.run_id, .operation_id = operation_id});
-      },
-      is_temporary_append_error);
-  if (!is_ended) {
-    const ClaimUpdate update{.action = exit_status == 0 ? ClaimAction::kFinish : ClaimAction::kRelease};
-    const ClaimResult ended = call_until_answered([&] { return story.update_claim(holder, update); });
-    if (!ended) return report_claim_error(ended.error(), output);
+  const ClaimResult renewal = call_until_answered([&] { return story.renew_claim(holder); });
+  if (has_holder_ended_claim(renewal, renewals)) {  // The command itself has.
+    const std::string operation_id =
+        fmt::format("exit/{:016x}/{}", compute_hash64(holder.operation_id), holder.generation);
+    const NewEvent event{.payload = payload, .kind = kExitKind, .run_id = claim.run_id, .operation_id = operation_id};
+    const AppendResult appended = call_until_answered([&] { return story.append(event); }, is_temporary_append_error);
+    return appended ? static_cast<ExitStatus>(exit_status) : report_claim_error(appended.error(), output);
   }
-  return appended ? static_cast<ExitStatus>(exit_status) : report_claim_error(appended.error(), output);
+  if (!renewal) return report_claim_error(renewal.error(), output);
+
+  // The leader stores the event with the update, so a replaced owner stores none.
+  const ClaimUpdate update{.action = exit_status == 0 ? ClaimAction::kFinish : ClaimAction::kRelease,
+                           .kind = kExitKind,
+                           .event_payload = payload};
+  const ClaimResult ended = call_until_answered([&] { return story.update_claim(holder, update); });
+  // The next take may have followed a release whose outcome was unknown.
+  const bool is_ended = ended || has_holder_ended_claim(ended, renewals);
+  return is_ended ? static_cast<ExitStatus>(exit_status) : report_claim_error(ended.error(), output);
 }
 
 ExitStatus run_command(const RunArguments& arguments, Output& output) {

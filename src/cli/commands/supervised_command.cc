@@ -18,7 +18,8 @@ namespace {
 
 constexpr int kStopSignal = SIGURG;  // It is ignored by default, so a late one is harmless.
 constexpr int kSignalStatusBase = 128;
-constexpr std::array kAwaitedSignals = {SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGCHLD, kStopSignal};
+constexpr std::array kAwaitedSignals = {SIGTERM, SIGINT,  SIGHUP,  SIGQUIT,    SIGUSR1,
+                                        SIGUSR2, SIGTSTP, SIGCHLD, kStopSignal};
 
 sigset_t make_awaited_set() {
   sigset_t signals;
@@ -117,6 +118,12 @@ int SupervisedCommand::wait_for_exit(Duration kill_delay) const {
     if (signal == kStopSignal && details.si_pid == ::getpid() && !stop_time) {
       stop_time = Clock::now();
       ::kill(-group_id_, SIGTERM);
+      ::kill(-group_id_, SIGCONT);
+    } else if (signal == SIGTSTP) {
+      // The command must not run while no lease is renewed, and it could ignore SIGTSTP. The watchdog stays awake.
+      ::kill(-group_id_, SIGSTOP);
+      ::kill(group_id_, SIGCONT);
+      ::kill(::getpid(), SIGSTOP);
       ::kill(-group_id_, SIGCONT);
     } else if (signal > 0 && signal != SIGCHLD && signal != kStopSignal) {
       ::kill(-group_id_, signal);

@@ -26,8 +26,9 @@ class SupervisedCommand {
   // Makes wait_for_exit send SIGTERM to the group, and then SIGKILL. Thread-safe. Requires that the command has
   // started.
   static void request_stop();
-  // Forwards this process's terminating and user-defined signals to the group until the command exits. Returns its exit
-  // status, or 128 plus the number of the signal that ended it.
+  // Forwards this process's terminating and user-defined signals to the group until the command exits. SIGTSTP stops
+  // the group for as long as this process. Returns the command's exit status, or 128 plus the number of the signal that
+  // ended it.
   int wait_for_exit(Duration kill_delay) const;
 
  private:

@@ -27,17 +27,21 @@ ChangeClaimRequest make_change(ClaimRequest request) {
           .generation = request.holder.generation,
           .taken_at = request.holder.timestamp,
           .requests_bound = request.requests_bound,
-          .result_kind = std::move(request.result_kind)};
+          .result_kind = std::move(request.result_kind),
+          .event_payload = std::move(request.event_payload),
+          .keeps_alive = request.keeps_alive,
+          .known_lease = request.known_lease};
 }
 
 }  // namespace
 
 ClaimRequest make_update_request(std::string story_path, ClaimHolder holder, ClaimUpdate update) {
-  return {std::move(story_path),
-          std::move(holder),
-          update.action,
-          {.lease = update.lease, .payload = std::move(update.result), .timeout = update.timeout},
-          std::move(update.kind)};
+  return {.story_path = std::move(story_path),
+          .holder = std::move(holder),
+          .action = update.action,
+          .options = {.lease = update.lease, .payload = std::move(update.result), .timeout = update.timeout},
+          .result_kind = std::move(update.kind),
+          .event_payload = std::move(update.event_payload)};
 }
 
 ClaimCall::ClaimCall(Session& session, ClaimRequest request, ClaimCallback callback)
@@ -106,6 +110,8 @@ void ClaimCall::handle_reply(Result<ChangeClaimReply> reply) {
     return send_change();
   reply_ = *std::move(reply);
   if (error.code == ErrorCode::kDataLoss && change_.action == ClaimAction::kTake) return find_surviving_owner(error);
+  if (reply_->error && is_retryable(error.code))
+    return fail_claim(make_error(error.code, "{}; the call has timeout={}", error.message, timeout_));
   if (reply_->verdict < ClaimVerdict::kApplied || reply_->verdict >= ClaimVerdict::kFailed) return fail_claim(error);
   report_status(*reply_);
 }

@@ -18,8 +18,12 @@ struct ClaimRequest {
   ClaimAction action = ClaimAction::kTake;
   ClaimOptions options{};  // A renewal uses the lease, and a finish has its result as the payload.
   std::optional<std::string> result_kind{};
-  bool reads_payloads = true;   // Otherwise the status lacks the payload and the result.
-  bool requests_bound = false;  // See ChangeClaimRequest.
+  bool reads_payloads = true;  // Otherwise the status lacks the payload and the result.
+  // See ChangeClaimRequest for the remaining fields.
+  bool requests_bound = false;
+  std::optional<std::string> event_payload{};
+  bool keeps_alive = false;
+  std::optional<Duration> known_lease{};
 };
 
 ClaimRequest make_update_request(std::string story_path, ClaimHolder holder, ClaimUpdate update);

@@ -5,7 +5,6 @@
 #include <string>
 
 #include "client/claims/claim_call.h"
-#include "client/claims/claim_event_reader.h"
 
 namespace storylog {
 
@@ -13,12 +12,12 @@ namespace storylog {
 bool is_lease_paused_by(ErrorCode code);
 
 // Renews a claim at once, and then after each third of its lease. It retries for as long as the cluster is unavailable,
-// because a lease pauses while no renewal can be stored.
+// because a lease pauses while no renewal can be stored. Between the renewals of a long lease, it checks without
+// storing an event whether another client has changed the lease.
 class LeaseRenewer {
  public:
-  // `on_end` gets success once the holder has released or finished the claim, and at once if the claim has no lease. It
-  // gets kLeaseLost after a takeover, and any other refusal that lasts until the lease has ended. Destruction is
-  // allowed inside it.
+  // `on_end` gets success once the holder has released or finished the claim. It gets kLeaseLost after a takeover, and
+  // any other refusal that lasts until the lease has ended. Destruction is allowed inside it.
   LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end);
 
   // Renews without waiting for the interval, because another call may have changed the claim.
@@ -28,20 +27,18 @@ class LeaseRenewer {
   void renew_lease();
   void handle_renewal(const ClaimResult& result);
   bool has_holder_ended_claim() const;
-  void find_release(const Error& loss);
   void finish_renewals(Result<void> result);
 
   Session& session_;
   const std::string story_path_;
   const ClaimHolder holder_;
   Callback<void> on_end_;
-  std::optional<Duration> lease_;  // Of the last successful renewal.
+  std::optional<Duration> lease_;  // Of the last successful call, or kLeaseChangeNotice if the claim has none.
   MonotonicTime call_time_;
-  MonotonicTime renewal_time_;        // When the last successful renewal began.
-  std::optional<Timestamp> held_at_;  // A release by the holder has no lower stamp.
-  Result<void> search_result_;        // Of find_release, so far.
+  MonotonicTime renewal_time_;  // When the last successful renewal began.
+  Duration paused_time_{};      // The time since then for which the lease may have been paused.
+  bool is_check_ = false;       // The call stores nothing unless the lease has changed.
   std::optional<ClaimCall> call_;
-  std::unique_ptr<client::ClaimEventReader> release_reader_;
   std::unique_ptr<Timer> timer_;
 };
 

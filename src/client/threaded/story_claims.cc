@@ -13,16 +13,14 @@ void start_claim_call(client::ClientLoop& loop, const ClaimRequest& request, con
   const Result<void> posted = loop.post_task([&loop, request, callback] {
     const uint64_t id = loop.allocate_object_id();
     const auto write = loop.begin_write([&loop, id] { loop.get_object<ClaimCall>(id).cancel_claim(); });
-    const bool sets_lease = request.action == ClaimAction::kRenew && request.options.lease;
-    loop.get_or_create_object<ClaimCall>(id, request,
-                                         [&loop, id, write, callback, sets_lease, path = request.story_path,
-                                          holder = request.holder](ClaimResult result) {
-                                           const bool is_lost = !result && result.error().code == ErrorCode::kLeaseLost;
-                                           if (sets_lease || is_lost) client::restart_renewals(loop, path, holder);
-                                           callback(std::move(result));
-                                           loop.release_object(id);
-                                           loop.end_write(write);
-                                         });
+    loop.get_or_create_object<ClaimCall>(
+        id, request,
+        [&loop, id, write, callback, path = request.story_path, holder = request.holder](ClaimResult result) {
+          if (!result && result.error().code == ErrorCode::kLeaseLost) client::restart_renewals(loop, path, holder);
+          callback(std::move(result));
+          loop.release_object(id);
+          loop.end_write(write);
+        });
   });
   if (!posted) callback(AppendError{posted.error(), request.holder.operation_id});
 }

@@ -97,7 +97,7 @@ bool ClaimCall::require_ids(bool needs_claim_id) {
 bool ClaimCall::require_record() {
   if (const ClaimRecord* record = store_.find_record(request_.claim_id)) {
     const Duration lead = request_.requests_bound && record->phase == ClaimPhase::kFinished ? kMaxStampBoundLead : 0s;
-    return require_status(store_.may_have_expired(record->updated_at, lead));
+    return require_status(store_.may_have_expired(record->get_retention_start(), lead));
   }
   if (!require_ids(/*needs_claim_id=*/true)) return false;
   const StoredShard& shard = store_.get_shard();
@@ -162,7 +162,7 @@ void ClaimCall::decide_change() {
     // A member may have ended.
     const bool may_have_room = decision.verdict == ClaimVerdict::kPoolFull &&
                                !store_.get_table().get_entries().empty() &&
-                               store_.may_have_expired(store_.get_table().get_min_updated_at());
+                               store_.may_have_expired(store_.get_table().get_min_retention_start());
     if (require_status(may_have_room)) finish_call(decision.verdict);
     return;
   }
@@ -275,10 +275,7 @@ void ClaimCall::store_take(const ClaimDecision& decision) {
   const StoredShard& shard = store_.get_shard();
   ClaimEventWriter& writer = store_.get_writer();
   writer.prepare_entry();
-  for (const ClaimRecord& revoked : decision.revoked) {
-    store_.store_checkpoint(revoked);
-    leader_.proposer.request_entry();
-  }
+  for (const ClaimRecord& revoked : decision.revoked) store_.store_checkpoint(revoked);
   const ClaimRecord* current = store_.find_record(request_.claim_id);
   const ClaimSummary& summary = store_.get_summary();
   const Timestamp lost_through = std::max(summary.lost_through, shard.record.lost_through);
@@ -317,8 +314,8 @@ void ClaimCall::store_update() {
   }
   if (request_.result_kind) {
     const Timestamp stamp = writer.allocate_stamp();
-    writer.store_event(
-        {stamp, writer.generate_id(stamp), *request_.result_kind, current.run_id, request_.payload.value_or("")});
+    const std::string payload = request_.event_payload.value_or(request_.payload.value_or(""));
+    writer.store_event({stamp, writer.generate_id(stamp), *request_.result_kind, current.run_id, payload});
   }
   const ClaimTime time = store_.allocate_stamp();
   store_.store_event(make_update_event(request_, current, time),
@@ -329,7 +326,14 @@ void ClaimCall::store_update() {
 }
 
 void ClaimCall::store_confirmation() {
+  // An expired member may have been renewed during the wait.
+  const std::optional<std::vector<ClaimRecord>> revoked_members =
+      request_.pool.empty() ? std::vector<ClaimRecord>()
+                            : store_.get_table().plan_admission(request_.pool, request_.pool_limit, request_.claim_id,
+                                                                store_.read_clocks());
+  if (!revoked_members) return finish_call(ClaimVerdict::kPoolFull);
   store_.get_writer().prepare_entry();
+  for (const ClaimRecord& revoked : *revoked_members) store_.store_checkpoint(revoked);
   const ClaimTime time = store_.allocate_stamp();
   store_.store_event(make_confirmation_event(pending_record_, time),
                      store_.get_writer().generate_id(time.partition_clock), time.partition_clock);

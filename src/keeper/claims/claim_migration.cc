@@ -1,5 +1,7 @@
 #include "keeper/claims/claim_migration.h"
 
+#include "keeper/claims/claim_rules.h"
+
 namespace storylog::keeper {
 namespace {
 
@@ -13,8 +15,9 @@ void restart_leases(LoadedClaims& claims, Timestamp now) {
     if (!record.lease || record.phase != ClaimPhase::kTaken) continue;
     const bool has_expired =
         claims.last_legacy_at - record.lease_start >= *record.lease && record.updated_at >= claims.lost_through;
-    record.lease_clock = has_expired ? -*record.lease : 0s;
-    if (!has_expired) record.lease_start = now;
+    // A keep-alive may not know the surviving lease.
+    if (!has_expired) start_lease(record, {now}, record.is_kept_alive ? kLeaseChangeNotice : 0s);
+    if (has_expired) record.lease_clock = -*record.lease;
     claims.table.set_entry(std::move(record), stored_at);
   }
 }

@@ -12,10 +12,15 @@ namespace {
 
 ClaimDecision make_failure(Error error) { return {ClaimVerdict::kFailed, std::move(error)}; }
 
-void start_lease(ClaimRecord& record, ClaimTime time) {
-  if (!record.lease) return;
-  record.lease_start = time.partition_clock;
-  record.lease_clock = time.lease_clock;
+std::vector<uint64_t> list_unreleased_generations(const ClaimRecord& previous) {
+  std::vector<uint64_t> generations = previous.unreleased_generations;
+  if (previous.phase != ClaimPhase::kReleased) {
+    generations.push_back(previous.generation);
+  } else if (generations.empty()) {
+    generations.push_back(previous.generation - 1);
+  }
+  if (generations.size() > kMaxUnreleasedGenerationCount) generations.erase(generations.begin());
+  return generations;
 }
 
 ClaimDecision decide_take(const ChangeClaimRequest& request, const ClaimRecord* current, const ClaimTable& table,
@@ -33,7 +38,17 @@ ClaimDecision decide_take(const ChangeClaimRequest& request, const ClaimRecord* 
   if (request.pool.empty()) return {.stores_event = true};
   auto revoked = table.plan_admission(request.pool, request.pool_limit, request.claim_id, time);
   if (!revoked) return {ClaimVerdict::kPoolFull};
+  if (request.unchanged_since) revoked->clear();  // Its confirmation revokes them.
   return {.stores_event = true, .revoked = std::move(*revoked)};
+}
+
+bool is_holder(const ChangeClaimRequest& request, const ClaimRecord& record) {
+  return record.owner == request.owner && record.generation == request.generation &&
+         record.taken_at == request.taken_at.value_or(record.taken_at);
+}
+
+bool has_requested_event(const ChangeClaimRequest& request, const ClaimRecord& record) {
+  return !request.result_kind || *request.result_kind == record.result_kind;
 }
 
 ClaimDecision make_lease_loss(const ChangeClaimRequest& request, const ClaimRecord* current) {
@@ -45,17 +60,16 @@ ClaimDecision make_lease_loss(const ChangeClaimRequest& request, const ClaimReco
                         current->phase == ClaimPhase::kFinished ? "finished" : "won", current->generation,
                         current->taken_at);
   }
+  if (current != nullptr && is_holder(request, *current) && current->phase != ClaimPhase::kRevoked &&
+      !has_requested_event(request, *current))
+    cause += fmt::format(", and no event of kind {:?} was stored then", request.result_kind.value());
   return make_failure(make_error(ErrorCode::kLeaseLost, "{:?} does not hold claim {:?} with generation {}: {}",
                                  request.owner, request.claim_id, request.generation, cause));
 }
 
-bool is_holder(const ChangeClaimRequest& request, const ClaimRecord& record) {
-  return record.owner == request.owner && record.generation == request.generation &&
-         record.taken_at == request.taken_at.value_or(record.taken_at);
-}
-
 // Returns whether the holder's request needs no event although the claim is no longer taken.
 bool is_satisfied(const ChangeClaimRequest& request, const ClaimRecord& record, ClaimTime time) {
+  if (!has_requested_event(request, record)) return false;
   if (record.phase == ClaimPhase::kReleased) {
     return request.action == ClaimAction::kRelease ||
            (request.requests_bound && time.partition_clock < record.fenced_until);
@@ -69,6 +83,13 @@ bool is_satisfied(const ChangeClaimRequest& request, const ClaimRecord& record, 
 
 }  // namespace
 
+void start_lease(ClaimRecord& record, ClaimTime time, Duration min_duration) {
+  if (!record.lease) return;
+  const Duration delay = std::max(min_duration - *record.lease, Duration());
+  record.lease_start = time.partition_clock + delay;
+  record.lease_clock = time.lease_clock + time.unconfirmed_time + delay;
+}
+
 ClaimDecision decide_claim_change(const ChangeClaimRequest& request, const ClaimRecord* current,
                                   const ClaimTable& table, ClaimTime time) {
   if (request.action == ClaimAction::kTake) return decide_take(request, current, table, time);
@@ -79,7 +100,7 @@ ClaimDecision decide_claim_change(const ChangeClaimRequest& request, const Claim
     return make_failure(make_error(ErrorCode::kInvalidArgument, "claim {:?} has no lease, so it cannot fence a writer",
                                    request.claim_id));
   }
-  return {.stores_event = true};
+  return {.stores_event = !request.known_lease || request.known_lease != current->lease || !current->is_kept_alive};
 }
 
 ClaimEvent make_take_event(const ChangeClaimRequest& request, const ClaimRecord* current, bool may_have_missed_take,
@@ -100,6 +121,8 @@ ClaimEvent make_take_event(const ChangeClaimRequest& request, const ClaimRecord*
                      .payload_id = request.payload ? operation_id : std::string(),
                      .updated_at = stamp,
                      .lease = request.lease};
+  if (current != nullptr && !may_have_missed_take)
+    record.unreleased_generations = list_unreleased_generations(*current);
   start_lease(record, time);
   return {request.unchanged_since ? ClaimEventType::kPendingTake : ClaimEventType::kTake, std::move(record),
           request.payload};
@@ -109,9 +132,18 @@ ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecor
   STORYLOG_CHECK(request.action != ClaimAction::kTake && current.phase == ClaimPhase::kTaken);
   ClaimRecord record = current;
   record.updated_at = time.partition_clock;
+  record.extended_at = {};
   if (request.action == ClaimAction::kRenew) {
+    // A keep-alive may still follow the previous lease.
+    Duration notice{};
+    if (current.is_kept_alive) {
+      const ClaimTime start_time{time.partition_clock, time.lease_clock + time.unconfirmed_time};
+      notice =
+          current.lease ? std::min(get_remaining_lease(current, start_time), kLeaseChangeNotice) : kLeaseChangeNotice;
+    }
     if (request.lease) record.lease = request.lease;
-    start_lease(record, time);
+    record.is_kept_alive |= request.keeps_alive;
+    start_lease(record, time, notice);
     if (request.requests_bound) {
       const Timestamp bound = time.partition_clock + std::min(record.lease.value(), kMaxStampBoundLead);
       record.fenced_until = std::max(record.fenced_until, bound);
@@ -121,6 +153,8 @@ ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecor
   record.lease.reset();
   record.lease_start = {};
   record.lease_clock = {};
+  record.is_kept_alive = false;
+  record.result_kind = request.result_kind.value_or("");
   if (request.action == ClaimAction::kRelease) {
     record.phase = ClaimPhase::kReleased;
     return {ClaimEventType::kRelease, std::move(record)};

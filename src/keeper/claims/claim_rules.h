@@ -16,6 +16,9 @@ struct ClaimDecision {
   std::vector<ClaimRecord> revoked;
 };
 
+// Starts the lease of `record`, if it has one, so that it lasts for at least `min_duration`.
+void start_lease(ClaimRecord& record, ClaimTime time, Duration min_duration = {});
+
 // `request` is valid, and `current` is the claim's state, or null if it has none. A take's condition is not checked.
 ClaimDecision decide_claim_change(const ChangeClaimRequest& request, const ClaimRecord* current,
                                   const ClaimTable& table, ClaimTime time);

@@ -54,7 +54,7 @@ ClaimService::Story* ClaimService::require_story(ShardId shard, const Responder<
     return nullptr;
   }
   KeeperContext& keeper = leader_.partition.keeper;
-  keeper.claims.coordinator_probe.continue_probing(/*has_client=*/true);
+  keeper.claims.coordinator_probe.continue_probing(/*is_leader=*/true);
   Story& story = stories_[shard];
   if (!story.store)
     story.store = std::make_unique<ClaimStore>(leader_, lease_clock_, shard, [this, shard] { resume_story(shard); });
@@ -179,13 +179,15 @@ bool ClaimService::try_finish_listing(Story& story, std::list<WaitingListing>::i
   using Cutoff = WaitingListing::Cutoff;
   ClaimStore& store = *story.store;
   if (const Result<void> loaded = store.require_table(/*is_change=*/false); !loaded) {
-    if (leader_.partition.keeper.node.runtime.get_monotonic_time() < listing->deadline) return false;
-    send_rejection(listing->responder, make_unavailable_rejection(loaded.error().message));
+    const bool is_lost = loaded.error().code == ErrorCode::kDataLoss;
+    if (!is_lost && leader_.partition.keeper.node.runtime.get_monotonic_time() < listing->deadline) return false;
+    is_lost ? listing->responder.send_error(loaded.error())
+            : send_rejection(listing->responder, make_unavailable_rejection(loaded.error().message));
     story.listings.erase(listing);
     return true;
   }
   if (listing->cutoff == Cutoff::kUnchecked && !store.get_table().get_entries().empty() &&
-      store.may_have_expired(store.get_table().get_min_updated_at())) {
+      store.may_have_expired(store.get_table().get_min_retention_start())) {
     listing->cutoff = Cutoff::kRequested;
     store.refresh_cutoff(listing->scope.bind([this, &story, listing](auto /*retention*/) {
       listing->cutoff = Cutoff::kChecked;

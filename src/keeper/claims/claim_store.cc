@@ -75,6 +75,8 @@ Result<void> ClaimStore::require_table(bool is_change) {
   }
   if (state_ == State::kReady || (state_ == State::kReadOnly && !is_change)) return {};
   if (!is_loading()) return Error{ErrorCode::kUnavailable, "the mergers have not recorded the story's lost range yet"};
+  if (is_reporting_loss_)
+    return make_error(ErrorCode::kDataLoss, "cannot load the claims of story {}: {}", record.story.path, delay_cause_);
   return make_error(ErrorCode::kUnavailable, "the leader is loading the claims of story {}{}{}", record.story.path,
                     delay_cause_.empty() ? "" : ": ", delay_cause_);
 }
@@ -137,6 +139,11 @@ void ClaimStore::retry_step(const Error& error, void (ClaimStore::*step)()) {
   retry_timer_->start(kRetryDelay, [this, step] {
     if (is_open()) (this->*step)();
   });
+  if (error.code != ErrorCode::kDataLoss) return;
+  // Later calls wait for the next attempt, because the loss may have been repaired by then.
+  is_reporting_loss_ = true;
+  on_change_();
+  is_reporting_loss_ = false;
 }
 
 void ClaimStore::finish_load() {
@@ -228,7 +235,20 @@ void ClaimStore::run_maintenance() {
   update_lease_clock();
   if (oldest == nullptr) return;
   get_shard().ids->get_published_ids(shard_).keep_filters();  // So that a finish needs no merger.
-  if (may_have_expired(table_.get_min_updated_at())) refresh_cutoff([](auto /*retention*/) {});
+  if (!may_have_expired(table_.get_min_retention_start(), /*lead=*/get_min_retention() / 2)) return;
+  refresh_cutoff([this](std::optional<Duration> retention) {
+    if (retention) extend_endangered_leases(*retention);
+  });
+}
+
+void ClaimStore::extend_endangered_leases(Duration retention) {
+  if (state_ != State::kReady || leader_.partition.log.advance_clock() < get_record().min_stamp) return;
+  for (ClaimRecord& record : table_.list_endangered_leases(retention, read_clocks(), summary_.is_lease_clock_stopped)) {
+    writer_.prepare_entry();
+    const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
+    store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
+    leader_.proposer.request_entry();
+  }
 }
 
 size_t ClaimStore::get_memory_bytes() const {
@@ -249,6 +269,7 @@ void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> cal
     const Duration retention = status->retention.value_or(Duration::max());
     if (status->expired_through == Timestamp()) leader_.proposer.initialize_min_retention(shard_, retention);
     if (status->expired_through > summary_.expired_through) {
+      if (status->expired_through > table_.get_min_retention_start()) extend_endangered_leases(retention);
       summary_.expired_through = status->expired_through;
       log_summary();
       table_.remove_ended_claims(summary_.expired_through);
@@ -259,7 +280,13 @@ void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> cal
 }
 
 ClaimTime ClaimStore::read_clocks() {
-  return {leader_.partition.log.advance_clock(), summary_.get_lease_clock(lease_clock_.advance_clock())};
+  lease_clock_.advance_clock();
+  return make_claim_time(leader_.partition.log.advance_clock());
+}
+
+ClaimTime ClaimStore::make_claim_time(Timestamp partition_clock) const {
+  return {partition_clock, summary_.get_lease_clock(leader_.proposer.get_lease_clock()),
+          summary_.is_lease_clock_stopped ? Duration() : lease_clock_.get_unconfirmed_time()};
 }
 
 Timestamp ClaimStore::get_lost_through() const {
@@ -289,8 +316,8 @@ Result<void> ClaimStore::check_storage() const {
 }
 
 ClaimTime ClaimStore::allocate_stamp() {
-  const Duration lease_clock = summary_.get_lease_clock(lease_clock_.advance_clock());
-  return {writer_.allocate_stamp(), lease_clock};
+  lease_clock_.advance_clock();
+  return make_claim_time(writer_.allocate_stamp());
 }
 
 void ClaimStore::store_event(const ClaimEvent& event, const std::string& operation_id, Timestamp stamp) {

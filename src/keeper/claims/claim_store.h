@@ -18,6 +18,7 @@ namespace storylog::keeper {
 // - If ShardRecord::claims is present, a replay from its `open_from` yields the table. It falls in the entry of the
 //   event that needs it.
 // - A cutoff is proposed before any claim is treated as ended.
+// - A claim does not end while its lease runs and this store is ready, unless the retention is too short for the lease.
 // - The story's lease clock is stopped while a renewal could not be stored.
 class ClaimStore {
  public:
@@ -96,6 +97,11 @@ class ClaimStore {
   // Runs `step` after a delay, unless no call has needed the table lately.
   void retry_step(const Error& error, void (ClaimStore::*step)());
   void update_lease_clock();
+  // Stores a checkpoint that extends each claim which `retention` would end during its lease. It ignores quotas and
+  // back pressure, which are what pauses a lease, and stores at most two events for a claim in each retention period.
+  void extend_endangered_leases(Duration retention);
+  // Requires that `partition_clock` was read after the lease clock was advanced.
+  ClaimTime make_claim_time(Timestamp partition_clock) const;
   void log_summary();
 
   const ClaimLeader& leader_;
@@ -110,8 +116,9 @@ class ClaimStore {
   bool may_migrate_ = false;           // can_start_migration held at the start of the full load.
   bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
   MonotonicTime load_end_time_;
-  MonotonicTime required_time_;  // Of the last require_table call.
-  std::string delay_cause_;      // The last failure of the load or migration.
+  MonotonicTime required_time_;     // Of the last require_table call.
+  std::string delay_cause_;         // The last failure of the load or migration.
+  bool is_reporting_loss_ = false;  // That failure is kDataLoss, and `on_change_` is running for it.
   LruCache<std::string, ClaimRecord> cached_records_{kCachedRecordCount};
   size_t insertion_count_ = 0;  // Of `cached_records_`.
   ClaimEventWriter writer_{leader_, shard_};

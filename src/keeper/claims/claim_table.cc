@@ -10,7 +10,8 @@ namespace {
 size_t estimate_entry_bytes(const ClaimRecord& record) {
   constexpr size_t kNodeBytes = 256;  // Of the map and the indexes.
   return sizeof(ClaimTable::Entry) + kNodeBytes + 2 * record.id.size() + record.owner.size() + record.nonce.size() +
-         record.run_id.size() + record.pool.size() + record.payload_id.size() + record.result_id.size();
+         record.run_id.size() + record.pool.size() + record.payload_id.size() + record.result_id.size() +
+         record.result_kind.size() + record.unreleased_generations.size() * sizeof(uint64_t);
 }
 
 // Returns the value of the lease clock from which the claim may be expired.
@@ -27,13 +28,18 @@ bool may_count_for_pool(const ClaimRecord& record) {
 
 }  // namespace
 
+Duration get_remaining_lease(const ClaimRecord& record, ClaimTime time) {
+  const Duration elapsed_time =
+      std::min(time.partition_clock - record.lease_start, time.lease_clock - record.lease_clock);
+  return std::max(record.lease.value() - elapsed_time, Duration());
+}
+
 ClaimState get_claim_state(const ClaimRecord& record, ClaimTime time) {
   if (record.phase == ClaimPhase::kFinished) return ClaimState::kFinished;
   if (record.phase == ClaimPhase::kRevoked) return ClaimState::kExpired;
   if (time.partition_clock < record.fenced_until) return ClaimState::kHeld;
   if (record.phase == ClaimPhase::kReleased) return ClaimState::kFree;
-  if (!record.lease || time.partition_clock - record.lease_start < *record.lease) return ClaimState::kHeld;
-  return time.lease_clock - record.lease_clock < *record.lease ? ClaimState::kHeld : ClaimState::kExpired;
+  return !record.lease || get_remaining_lease(record, time) > 0ns ? ClaimState::kHeld : ClaimState::kExpired;
 }
 
 void ClaimTable::apply_event(const ClaimEvent& event, std::string_view operation_id, Timestamp timestamp) {
@@ -51,7 +57,7 @@ void ClaimTable::set_entry(ClaimRecord record, Timestamp stored_at) {
   ids_by_stored_at_.emplace(stored_at, claim_id);
   if (const auto lease_end = find_lease_end(entry.record)) ids_by_lease_end_.emplace(*lease_end, claim_id);
   if (may_count_for_pool(entry.record)) pool_members_[entry.record.pool].insert(claim_id);
-  min_updated_at_ = std::min(min_updated_at_, entry.record.updated_at);
+  min_retention_start_ = std::min(min_retention_start_, entry.record.get_retention_start());
   memory_bytes_ += estimate_entry_bytes(entry.record);
 }
 
@@ -71,14 +77,14 @@ void ClaimTable::remove_entry(std::string_view claim_id) {
 }
 
 void ClaimTable::remove_ended_claims(Timestamp cutoff) {
-  if (cutoff <= min_updated_at_) return;
-  min_updated_at_ = Timestamp::max();
+  if (cutoff <= min_retention_start_) return;
+  min_retention_start_ = Timestamp::max();
   for (auto next = entries_.begin(); next != entries_.end();) {
     const auto& [claim_id, entry] = *next++;
-    if (entry.record.updated_at < cutoff) {
+    if (entry.record.get_retention_start() < cutoff) {
       remove_entry(claim_id);
     } else {
-      min_updated_at_ = std::min(min_updated_at_, entry.record.updated_at);
+      min_retention_start_ = std::min(min_retention_start_, entry.record.get_retention_start());
     }
   }
 }
@@ -99,28 +105,49 @@ const ClaimTable::Entry* ClaimTable::find_oldest_entry() const {
 
 std::optional<std::vector<ClaimRecord>> ClaimTable::plan_admission(const std::string& pool, uint64_t limit,
                                                                    std::string_view claim_id, ClaimTime time) const {
-  uint64_t count = std::ranges::count_if(pending_pools_, [&](const auto& pending) { return pending.second == pool; });
-  const auto members = pool_members_.find(pool);
-  std::vector<const ClaimRecord*> revocable;
-  if (members != pool_members_.end() && count + members->second.size() >= limit) {
-    for (const std::string_view member_id : members->second) {
-      const auto pending = pending_pools_.find(member_id);
-      const bool is_pending = pending != pending_pools_.end();
-      const ClaimRecord* member = find_record(member_id);
-      const ClaimState state = get_claim_state(*member, time);
-      if (member_id == claim_id || state == ClaimState::kFree || (is_pending && pending->second == pool)) continue;
-      ++count;
-      if (state == ClaimState::kExpired && !is_pending) revocable.push_back(member);
+  std::set<std::string_view> reserving_ids;  // Of the pending takes that would add a member.
+  if (!pending_pools_.contains(claim_id)) {
+    for (const auto& [pending_id, pending_pool] : pending_pools_) {
+      if (pending_pool == pool) reserving_ids.insert(pending_id);
     }
   }
-  const uint64_t excess_count = count < limit ? 0 : count - limit + 1;
-  if (excess_count > revocable.size()) return std::nullopt;
+  const auto members = pool_members_.find(pool);
+  uint64_t member_count = 0;
+  std::vector<const ClaimRecord*> revocable;
+  if (members != pool_members_.end() && reserving_ids.size() + members->second.size() >= limit) {
+    for (const std::string_view member_id : members->second) {
+      const ClaimRecord* member = find_record(member_id);
+      const ClaimState state = get_claim_state(*member, time);
+      if (member_id == claim_id || state == ClaimState::kFree) continue;
+      ++member_count;
+      reserving_ids.erase(member_id);
+      if (state == ClaimState::kExpired && !pending_pools_.contains(member_id)) revocable.push_back(member);
+    }
+  }
+  if (member_count - revocable.size() + reserving_ids.size() >= limit) return std::nullopt;
+  const uint64_t excess_count = member_count < limit ? 0 : member_count - limit + 1;
   // The owner that has been silent longest is the least likely to renew.
   std::ranges::stable_sort(revocable, {}, [](const ClaimRecord* member) { return find_lease_end(*member); });
   std::vector<ClaimRecord> revoked;
   for (size_t index = 0; index < excess_count; ++index)
     revoked.emplace_back(*revocable[index]).phase = ClaimPhase::kRevoked;
   return revoked;
+}
+
+std::vector<ClaimRecord> ClaimTable::list_endangered_leases(Duration retention, ClaimTime time,
+                                                            bool is_clock_stopped) const {
+  std::vector<ClaimRecord> records;
+  for (const auto& [claim_id, entry] : entries_) {
+    const ClaimRecord& record = entry.record;
+    const Duration age = time.partition_clock - record.get_retention_start();
+    // A retention that was shortened below the lease ends the claim.
+    if (age <= retention / 2 || record.phase != ClaimPhase::kTaken || !record.lease ||
+        *record.lease + kClaimRetentionMargin > retention)
+      continue;
+    const Duration remaining_lease = get_remaining_lease(record, time);
+    if (remaining_lease > 0ns && (is_clock_stopped || remaining_lease > retention - age)) records.push_back(record);
+  }
+  return records;
 }
 
 std::optional<std::set<std::string_view>> ClaimTable::select_candidates(const ListClaimsRequest& request,
@@ -166,7 +193,8 @@ void ClaimTable::check_indexes() const {
   decltype(pool_members_) pool_members;
   size_t memory_bytes = 0;
   for (const auto& [claim_id, entry] : entries_) {
-    STORYLOG_CHECK(claim_id == entry.record.id && entry.record.updated_at >= min_updated_at_, "claim={:?}", claim_id);
+    STORYLOG_CHECK(claim_id == entry.record.id && entry.record.get_retention_start() >= min_retention_start_,
+                   "claim={:?}", claim_id);
     ids_by_stored_at.emplace(entry.stored_at, claim_id);
     if (const auto lease_end = find_lease_end(entry.record)) ids_by_lease_end.emplace(*lease_end, claim_id);
     if (may_count_for_pool(entry.record)) pool_members[entry.record.pool].insert(claim_id);

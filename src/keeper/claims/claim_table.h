@@ -15,7 +15,11 @@ namespace storylog::keeper {
 struct ClaimTime {
   Timestamp partition_clock;
   Duration lease_clock{};
+  Duration unconfirmed_time{};  // See LeaseClock::get_unconfirmed_time. A lease that starts now does not count it.
 };
+
+// Returns the time for which the lease of `record` still runs on at least one clock, or zero. Requires a lease.
+Duration get_remaining_lease(const ClaimRecord& record, ClaimTime time);
 
 // A lease has expired once it has elapsed on both clocks, and no writer's stamp bound lies ahead.
 ClaimState get_claim_state(const ClaimRecord& record, ClaimTime time);
@@ -40,7 +44,7 @@ class ClaimTable {
   void apply_event(const ClaimEvent& event, std::string_view operation_id, Timestamp timestamp);
   void set_entry(ClaimRecord record, Timestamp stored_at);
   void remove_entry(std::string_view claim_id);
-  // Removes the claims whose last call's event lies below `cutoff`.
+  // Removes the claims whose ClaimRecord::get_retention_start lies below `cutoff`.
   void remove_ended_claims(Timestamp cutoff);
 
   // A pending take counts for `pool`, which may be empty, and protects its claim's entry from revocation.
@@ -51,14 +55,17 @@ class ClaimTable {
   const ClaimRecord* find_record(std::string_view claim_id) const;
   const Entry* find_oldest_entry() const;
   const Entries& get_entries() const { return entries_; }
-  // Returns a time at or below every entry's `updated_at`.
-  Timestamp get_min_updated_at() const { return min_updated_at_; }
+  // Returns a time at or below every entry's ClaimRecord::get_retention_start.
+  Timestamp get_min_retention_start() const { return min_retention_start_; }
   size_t get_memory_bytes() const { return memory_bytes_; }
 
-  // Returns the fewest expired members whose revocation leaves fewer than `limit` claims other than `claim_id` that
-  // count for `pool`, or nothing if there are too few.
+  // Returns the fewest expired members whose revocation leaves `pool` fewer than `limit` members other than `claim_id`.
+  // Returns nothing if there are too few for that and for the pending takes, unless `claim_id` has one itself.
   std::optional<std::vector<ClaimRecord>> plan_admission(const std::string& pool, uint64_t limit,
                                                          std::string_view claim_id, ClaimTime time) const;
+  // Returns the claims that a story with `retention` would end during their lease, once half of it has passed. While
+  // the lease clock is stopped, that may be any claim with a running lease.
+  std::vector<ClaimRecord> list_endangered_leases(Duration retention, ClaimTime time, bool is_clock_stopped) const;
   // Sets `claims`, `has_more` and `pending_claim_ids`.
   ListClaimsReply list_claims(const ListClaimsRequest& request, ClaimTime time) const;
 
@@ -75,7 +82,7 @@ class ClaimTable {
   std::set<std::pair<Duration, std::string_view>> ids_by_lease_end_;  // Of the claims that are or may become expired.
   std::map<std::string, std::set<std::string_view>> pool_members_;    // Of the claims that may count for their pool.
   std::map<std::string, std::string, std::less<>> pending_pools_;     // By claim id.
-  Timestamp min_updated_at_ = Timestamp::max();
+  Timestamp min_retention_start_ = Timestamp::max();
   size_t memory_bytes_ = 0;
 };
 

@@ -1,30 +1,33 @@
 #include "keeper/claims/coordinator_probe.h"
 
+#include <algorithm>
+
 #include "metadata/merger_ranking.h"
 
 namespace storylog::keeper {
 namespace {
 
-constexpr Duration kProbeInterval = 1s;
-constexpr Duration kMaxSilence = 3s;
+constexpr Duration kLeaderProbeInterval = 80ms;  // Below that of the maintenance, which may run early.
+constexpr Duration kFollowerProbeInterval = 1s;
+constexpr Duration kMaxSilence = 1s;
 
 }  // namespace
 
-void CoordinatorProbe::continue_probing(bool has_client) {
+void CoordinatorProbe::continue_probing(bool is_leader) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
-  const Duration request_age = request_time_ ? now - *request_time_ : Duration::max();
-  if (has_client && request_age > kMaxSilence) answer_time_ = now;
-  if (request_age < kProbeInterval) return;
+  if (request_time_ && now - *request_time_ < (is_leader ? kLeaderProbeInterval : kFollowerProbeInterval)) return;
   request_time_ = now;
-  session_.list_mergers(kProbeInterval, scope_.bind([this](Result<ListMergersReply> reply) {
+  session_.list_mergers(kMaxSilence, scope_.bind([this, request_time = now](Result<ListMergersReply> reply) {
     if (!reply) return;
-    answer_time_ = session_.get_runtime().get_monotonic_time();
+    available_period_ = get_available_period();
+    available_period_->end = std::max(available_period_->end, request_time);
     mergers_ = std::move(reply->mergers);
   }));
 }
 
-bool CoordinatorProbe::has_recent_answer() const {
-  return answer_time_ && session_.get_runtime().get_monotonic_time() - *answer_time_ <= kMaxSilence;
+CoordinatorProbe::Period CoordinatorProbe::get_available_period() const {
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  return available_period_ && now - available_period_->end <= kMaxSilence ? *available_period_ : Period{now, now};
 }
 
 std::vector<NodeEndpoint> CoordinatorProbe::list_mergers(StoryId story) const {

@@ -7,23 +7,31 @@
 
 namespace storylog::keeper {
 
-// Asks a coordinator for the mergers once a second while the keeper has a replica with unfinished claims. The lease
-// clock needs to know that a coordinator answers, and a new leader needs the mergers even if none does.
+// Asks a coordinator for the mergers while the keeper has a replica with unfinished claims. The lease clock needs to
+// know that a coordinator answers, and a new leader needs the mergers even if none does.
 class CoordinatorProbe {
  public:
+  struct Period {
+    MonotonicTime start;
+    MonotonicTime end;
+  };
+
   explicit CoordinatorProbe(Session& session) : session_(session) {}
 
-  // Sends a request if one is due. The probe lapses a few seconds after the last call. `has_client` says that a client
-  // has reached this keeper, which counts as an answer if the probe had lapsed.
-  void continue_probing(bool has_client);
-  bool has_recent_answer() const;
+  // Sends a request if one is due: about every 100 ms for a leader, whose lease clock waits for it, and otherwise once
+  // a second.
+  void continue_probing(bool is_leader);
+  // Returns the latest period in which the coordinators were never silent for a second. It ends when the last answered
+  // request was sent. If that is too long ago for any answer to continue it, returns an empty period at the current
+  // time.
+  Period get_available_period() const;
   // Returns the last known mergers in the story's order of preference.
   std::vector<NodeEndpoint> list_mergers(StoryId story) const;
 
  private:
   Session& session_;
   std::optional<MonotonicTime> request_time_;
-  std::optional<MonotonicTime> answer_time_;
+  std::optional<Period> available_period_;
   std::vector<NodeStatus> mergers_;
   CallbackScope scope_;
 };

@@ -1,5 +1,7 @@
 #include "keeper/claims/lease_clock.h"
 
+#include <algorithm>
+
 namespace storylog::keeper {
 
 Duration LeaseClock::advance_clock() {
@@ -8,8 +10,12 @@ Duration LeaseClock::advance_clock() {
   const MonotonicTime now = keeper.node.runtime.get_monotonic_time();
   const Duration step = now - std::exchange(step_time_, now);
   const Duration commit_lag = keeper.node.clock.get_time() - partition_.state.get_clock();
-  if (step <= kMaxDelay && commit_lag <= kMaxDelay && keeper.claims.coordinator_probe.has_recent_answer())
-    proposer_.advance_lease_clock(step);
+  if (step <= kMaxDelay && commit_lag <= kMaxDelay) unconfirmed_time_ += step;
+  const CoordinatorProbe::Period period = keeper.claims.coordinator_probe.get_available_period();
+  unconfirmed_time_ = std::min(unconfirmed_time_, now - period.start);
+  const Duration confirmed_time = std::max(unconfirmed_time_ - (now - period.end), Duration());
+  unconfirmed_time_ -= confirmed_time;
+  proposer_.advance_lease_clock(confirmed_time);
   return proposer_.get_lease_clock();
 }
 

@@ -17,10 +17,6 @@ from support.waiting import wait_until
 PROGRAM = BUILD_DIRECTORY / "bin/storylog"
 
 
-def mark_known_bug(name, raises=AssertionError):
-    return pytest.mark.xfail(strict=True, raises=raises, reason=f"journal/bugs/{name}.md")
-
-
 @pytest.fixture
 def start_job(shared_cluster, story):
     with contextlib.ExitStack() as stack:
@@ -73,7 +69,6 @@ def test_fenced_writer_continues_after_a_quota_is_raised(client, chronicle_name,
     assert story.replay(kinds="probe").events[-1].payload == b"second"
 
 
-@mark_known_bug("retention-ends-paused-lease")
 def test_claim_outlasts_the_retention_while_its_lease_is_paused(client, chronicle_name, story):
     client.admin().create_story(story.path, retention=4)
     with story.claim("launch", "agent", lease=3).keep_alive(on_lost=lambda: None):
@@ -103,15 +98,28 @@ def test_run_accepts_a_release_by_its_command_before_the_next_take(story, start_
     assert (job.wait(60), len(story.replay(kinds="exit").events)) == (0, 1)
 
 
+def is_stopped(process_id):
+    return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0] == "T"
+
+
+def test_run_stops_and_continues_with_its_command(start_job):
+    job = start_job("trap '' TSTP; echo $$; read line; true")
+    command_id = int(job.stdout.readline())
+    job.send_signal(signal.SIGTSTP)
+    wait_until(lambda: is_stopped(job.pid) and is_stopped(command_id))
+    job.send_signal(signal.SIGCONT)
+    job.stdin.close()
+    assert job.wait(60) == 0
+
+
 def test_run_terminates_a_stopped_command(start_job):
     job = start_job("echo $$; kill -STOP $$")
-    stat_path = Path(f"/proc/{int(job.stdout.readline())}/stat")
-    wait_until(lambda: stat_path.read_text().rpartition(")")[2].split()[0] == "T")
+    command_id = int(job.stdout.readline())
+    wait_until(lambda: is_stopped(command_id))
     job.terminate()
     assert job.wait(3) == 128 + signal.SIGTERM
 
 
-@mark_known_bug("stale-take-revokes-pool-member", raises=storylog.LeaseLostError)
 def test_stale_take_leaves_an_expired_member_in_its_pool(client, story):
     client.admin().create_story(story.path, acceptance_window=10)
     member = story.claim("member", "agent", lease=0.01, pool="gpus", limit=1)
@@ -125,7 +133,6 @@ def test_stale_take_leaves_an_expired_member_in_its_pool(client, story):
     assert member.renew(lease=600).state == "held"
 
 
-@mark_known_bug("lease-runs-without-coordinators")
 def test_lease_pauses_while_all_coordinators_are_down(cluster):
     process_ids = [node["pid"] for node in cluster.list_nodes("coordinator")]
     with storylog.connect(cluster.endpoint) as client:

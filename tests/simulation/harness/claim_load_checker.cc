@@ -1,5 +1,6 @@
 #include "simulation/harness/claim_load_checker.h"
 
+#include "client/claims/claim_listing.h"
 #include "client/read/range_reader.h"
 #include "schema/claim_event.h"
 
@@ -50,15 +51,37 @@ Result<void> ClaimLoadChecker::check_loads(Simulator& simulator, Session& sessio
         if (timestamp < load.end) expected[event.record.id] = event.record;
       }
       for (const ClaimRecord& record : load.records) {
-        if (record.updated_at >= replay->start) actual[record.id] = record;
+        if (record.get_retention_start() >= replay->start) actual[record.id] = record;
       }
       std::erase_if(expected, [&](const auto& entry) {
         return entry.second.phase == ClaimPhase::kFinished ||
-               entry.second.updated_at < std::max(load.cutoff, replay->start);
+               entry.second.get_retention_start() < std::max(load.cutoff, replay->start);
       });
       if (actual == expected) continue;
       return make_error(ErrorCode::kDataLoss, "the table of {} at {} has {} claims, and differs from a replay's {}",
                         path, load.end, actual.size(), expected.size());
+    }
+  }
+  return {};
+}
+
+Result<void> check_final_listings(Simulator& simulator, Session& session, const History& history) {
+  if (history.may_lose_data) return {};
+  std::map<std::string, std::set<std::string>> ids_by_story;
+  for (const LeaseCall& call : history.leases) {
+    if (!history.accepted_loss_stories.contains(call.story)) ids_by_story[call.story].insert(call.operation_id);
+  }
+  const Timestamp deadline = simulator.get_time() + 1min;  // The take of a killed client may still be pending.
+  for (const auto& [path, claim_ids] : ids_by_story) {
+    for (;; simulator.run_for(1s)) {
+      std::optional<ClaimListResult> result;
+      const ClaimListing listing(session, path, std::vector(claim_ids.begin(), claim_ids.end()), {},
+                                 [&](ClaimListResult statuses) { result = std::move(statuses); });
+      simulator.run_until([&] { return result.has_value(); }, 3min);
+      if (result && *result && (*result)->complete) break;
+      if (simulator.get_time() < deadline) continue;
+      return make_error(ErrorCode::kUnavailable, "the final listing of the claims of {} failed: {}", path,
+                        result && !*result ? result->error().message : "it is incomplete");
     }
   }
   return {};

@@ -31,4 +31,8 @@ class ClaimLoadChecker {
   std::map<std::string, std::vector<Load>> loads_;  // By story path.
 };
 
+// Requires that all faults have healed. Runs the simulation until each story lists its claims with leases as complete,
+// unless a loss may hide a change.
+Result<void> check_final_listings(Simulator& simulator, Session& session, const History& history);
+
 }  // namespace storylog::simulation

@@ -23,7 +23,8 @@ struct EventContent {
   std::string run_id;
   uint64_t payload_hash = 0;  // Payloads differ unless one call retries another.
   std::optional<ClaimEventType> claim_event_type{};
-  std::string claim_id{};  // With `claim_event_type`.
+  std::string claim_id{};     // With `claim_event_type`.
+  std::string claim_nonce{};  // Likewise.
 
   auto operator<=>(const EventContent&) const = default;
 };

@@ -79,12 +79,16 @@ class LeaseChecker {
 
   bool has_matching_event(const LeaseCall& take, Timestamp end) const {
     if (!take.unchanged_since || *take.unchanged_since >= end) return false;
+    const auto stored_take = std::find_if(events_.lower_bound({end}), events_.end(), [&](const StoredEvent& event) {
+      return event.timestamp == end && is_claim_event(event, take);
+    });
+    const bool is_winner = end != Timestamp::max();
     return std::any_of(
         events_.lower_bound({*take.unchanged_since}), events_.lower_bound({end}), [&](const StoredEvent& event) {
           const EventContent& content = event.content;
           // A winner's own pending take, which a failover has cancelled, may precede it.
-          if (take.status && !take.stale && is_claim_event(event, take) &&
-              content.claim_event_type == ClaimEventType::kPendingTake)
+          if (is_winner && is_claim_event(event, take) && content.claim_event_type == ClaimEventType::kPendingTake &&
+              (stored_take == events_.end() || stored_take->content.claim_nonce == content.claim_nonce))
             return false;
           return event.story == take.story && content.kind != kClaimRenewalKind &&
                  contains_or_is_empty(take.kinds, content.kind) && contains_or_is_empty(take.run_ids, content.run_id);
@@ -96,14 +100,18 @@ class LeaseChecker {
     const ClaimStatus& first = *winners_.emplace(status.generation, &status).first->second;
     if (first.owner != status.owner || first.timestamp != status.timestamp)
       return report_violation("one winner: another call has won the generation of", call);
-    if ((history_.may_lose_data || !status.complete) && !status.payload) return;
-    const LeaseCall* take = find_call([&](const LeaseCall& other) {
-      return may_have_succeeded(other, ClaimAction::kTake) && other.payload == status.payload;
-    });
-    if (take == nullptr || take->owner != status.owner ||
-        (call.action == ClaimAction::kTake && call.won && take != &call))
-      return report_violation("one winner: no winning call explains", call);
-    if (has_matching_event(*take, status.timestamp))
+    const bool may_lack_payload = (history_.may_lose_data || !status.complete) && !status.payload;
+    const auto may_be_winner = [&](const LeaseCall& other) {
+      return may_have_succeeded(other, ClaimAction::kTake) && other.owner == status.owner &&
+             (may_lack_payload || other.payload == status.payload) &&
+             (!other.status || other.status->generation == status.generation) &&
+             (call.action != ClaimAction::kTake || !call.won || &other == &call);
+    };
+    if (find_call(may_be_winner) == nullptr) return report_violation("one winner: no winning call explains", call);
+    const auto is_valid_winner = [&](const LeaseCall& other) {
+      return may_be_winner(other) && !has_matching_event(other, status.timestamp);
+    };
+    if (find_call(is_valid_winner) == nullptr)
       report_violation("unchanged since: a matching event precedes the winner of", call);
   }
 
@@ -125,13 +133,13 @@ class LeaseChecker {
   }
 
   void check_result(const LeaseCall& call, const ClaimStatus& status) {
-    if (!status.complete && !status.result) return;  // The result could not be read in time.
-    if (finished_ == nullptr) finished_ = &status;
+    const bool has_result = status.complete || status.result;  // Otherwise it could not be read in time.
+    if (finished_ == nullptr && has_result) finished_ = &status;
     const LeaseCall* finish = find_call([&](const LeaseCall& other) {
-      return may_have_succeeded(other, ClaimAction::kFinish) && other.payload == status.result &&
+      return may_have_succeeded(other, ClaimAction::kFinish) && (!has_result || other.payload == status.result) &&
              other.generation == status.generation;
     });
-    if (finish == nullptr || finished_->result != status.result ||
+    if (finish == nullptr || (has_result && finished_->result != status.result) ||
         winners_.upper_bound(status.generation) != winners_.end())
       report_violation("one result: another result or a later winner contradicts", call);
   }
@@ -207,6 +215,24 @@ class LeaseChecker {
   const ClaimStatus* finished_ = nullptr;
 };
 
+// A leader stores at most one checkpoint with each event of a call. Only a full load, which follows an accepted loss,
+// and a retention cause others. No finish needs a reference, because no claim is from an earlier release.
+void check_checkpoint_counts(const History& history, const std::set<StoredEvent>& events,
+                             std::vector<std::string>& violations) {
+  if (!history.has_final_replay || history.may_lose_data) return;
+  std::map<std::string, int64_t> allowed_counts;  // By story.
+  for (const StoredEvent& event : events) {
+    const std::optional<ClaimEventType> type = event.content.claim_event_type;
+    if (!type || history.may_remove_events(event.story) || history.accepted_loss_stories.contains(event.story))
+      continue;
+    int64_t& allowed_count = allowed_counts[event.story];
+    allowed_count = type == ClaimEventType::kCheckpoint ? allowed_count - 1 : 1;
+    if (allowed_count < 0 || type == ClaimEventType::kFinishReference)
+      violations.push_back(
+          fmt::format("checkpoints: no call explains the event of {} at {}", event.story, event.timestamp));
+  }
+}
+
 }  // namespace
 
 std::string describe_call(const LeaseCall& call) {
@@ -232,6 +258,7 @@ std::vector<std::string> check_leases(const History& history, const std::set<Sto
   }
   std::vector<std::string> violations;
   for (const auto& [id, calls] : calls_by_id) LeaseChecker(history, events, calls, violations).check_calls();
+  check_checkpoint_counts(history, events, violations);
   return violations;
 }
 

@@ -111,6 +111,7 @@ void RecordedRead::record_event(const Event& event) {
   if (const std::optional<ClaimEvent> claim_event = decode_claim_event(event)) {
     content.claim_event_type = claim_event->type;
     content.claim_id = claim_event->record.id;
+    content.claim_nonce = claim_event->record.nonce;
   }
   call_.events.push_back(
       {.event = {event.timestamp, std::string(event.story), std::string(event.operation_id), std::move(content)},

@@ -93,8 +93,9 @@ Result<void> Simulation::run_final_phase() {
   Result<void> replayed = replay_all_stories({.wait = kRecoveryTimeout, .timeout = kRecoveryTimeout / 2});
   workload_.history.has_final_replay = replayed.has_value();
   if (!replayed) return replayed;
-  return workload_.claim_loads.check_loads(simulator_, cluster_.get_host("client-0").client->context.session,
-                                           workload_.history);
+  Session& session = cluster_.get_host("client-0").client->context.session;
+  if (Result<void> listed = check_final_listings(simulator_, session, workload_.history); !listed) return listed;
+  return workload_.claim_loads.check_loads(simulator_, session, workload_.history);
 }
 
 SimulationReport Simulation::make_report(const Result<void>& recovered) {

@@ -58,7 +58,11 @@ TEST(ClaimEventTest, EveryTypeKeepsTheWholeState) {
                      .lease = 1'000'000'001ns,
                      .lease_start = kStamp - 2s,
                      .lease_clock = -3s,
-                     .fenced_until = kStamp + 1s};
+                     .fenced_until = kStamp + 1s,
+                     .result_kind = "exit",
+                     .extended_at = kStamp,
+                     .is_kept_alive = true,
+                     .unreleased_generations = {0, 1'800'000'000'000'000}};
   using enum ClaimEventType;
   for (const ClaimEventType type : {kTake, kPendingTake, kRenewal, kRelease, kCheckpoint}) {
     for (const ClaimPhase phase : {ClaimPhase::kTaken, ClaimPhase::kReleased, ClaimPhase::kRevoked}) {

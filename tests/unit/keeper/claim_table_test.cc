@@ -236,6 +236,31 @@ TEST_F(ClaimTableTest, PendingTakeHasASlotAndIsNotRevoked) {
   EXPECT_EQ(find_record("a")->phase, ClaimPhase::kTaken);
 }
 
+TEST_F(ClaimTableTest, PendingTakeCausesNoRevocationByAnotherTake) {
+  ASSERT_EQ(take_in_pool("a", 1s), kApplied);
+  ASSERT_EQ(take_in_pool("b", 2s), kApplied);
+  advance_time(3s);
+  table_.add_pending_take("c", "gpus");
+  EXPECT_EQ(take_in_pool("d"), kApplied);
+  EXPECT_EQ(take_in_pool("e"), kPoolFull);
+  EXPECT_EQ(run_call({.action = kRenew, .claim_id = "b"}), kApplied);
+}
+
+TEST_F(ClaimTableTest, RecordNamesOnlyReleasedGenerationsAsReleased) {
+  constexpr uint64_t kLastGeneration = 60;
+  for (uint64_t generation = 1; generation <= kLastGeneration; ++generation, advance_time(2s)) {
+    ASSERT_EQ(run_call({.lease = 1s}), kApplied);
+    if (generation % 5 != 0) ASSERT_EQ(run_call({.action = kRelease, .generation = generation}), kApplied);
+    if (generation == 2) EXPECT_TRUE(find_record("job")->was_released_by(1));
+  }
+  const uint64_t oldest_takeover = kLastGeneration - 5 * kMaxUnreleasedGenerationCount;
+  for (uint64_t generation = 0; generation <= kLastGeneration; ++generation)
+    EXPECT_EQ(find_record("job")->was_released_by(generation), generation > oldest_takeover && generation % 5 != 0);
+  may_have_missed_take_ = true;
+  ASSERT_EQ(run_call({}), kApplied);
+  EXPECT_FALSE(find_record("job")->was_released_by(kLastGeneration + 1));
+}
+
 TEST_F(ClaimTableTest, CheckpointDoesNotExtendAClaim) {
   ASSERT_EQ(run_call({.claim_id = "old", .lease = 1h}), kApplied);
   const Timestamp cutoff = time_.partition_clock;
