@@ -10,7 +10,8 @@ the 3 s.
 outage costs a lease up to 3 s.
 
 **Fix.** A step counts only once a coordinator has answered a later request, and a lease starts after the steps that are still unconfirmed. A leader
-with unfinished claims now asks every 100 ms instead of every second, because the lease clock lags by that interval. As for the keepers, a silence below 1 s
+with unfinished claims now asks every 100 ms instead of every second, because a failover loses the unconfirmed steps. That alone delayed each takeover by up to 100 ms, and three tests
+with short leases noticed, so a take or a listing that depends on those steps asks at once. As for the keepers, a silence below 1 s
 is no outage.
 
 Setting the clock back after an outage would have kept the slow probe, but a story's clock that stops or moves to another partition meanwhile would keep the

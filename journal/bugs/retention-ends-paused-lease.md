@@ -19,3 +19,4 @@ loss is accepted. If that lasts until the claim's newest event is gone, the clai
 the cutoff follows from etcd alone, and etcd does not know which stories have claims.
 
 **Tests.** `test_claim_outlasts_the_retention_while_its_lease_is_paused` and `ClaimOutlastsTheRetentionAndALeaderWhileItsLeaseIsPaused`.
+`KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is an expected failure.

@@ -1,8 +1,11 @@
 // The keepers' side of claims: retries, loads, the lease clock, conditions and pools.
+#include <gtest/gtest-spi.h>
+
 #include "runtime/periodic_timer.h"
 #include "schema/keeper_peer_messages.h"
 #include "simulation/claim_leader_fixture.h"
 #include "simulation/harness/cluster_operator.h"
+#include "storage/segment/segment_file.h"
 
 namespace storylog::simulation {
 namespace {
@@ -263,6 +266,19 @@ TEST_F(ClaimLeaderTest, LeasePausesWhileTheLoadLacksAMerger) {
   EXPECT_LT(measure_takeover(), 13s);
 }
 
+// journal/bugs/retention-ends-paused-lease.md
+TEST_F(ClaimLeaderTest, KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
+  create_story({.retention = 20s});
+  ASSERT_THAT(run_call({.lease = 15s}), HasVerdict(kApplied));
+  simulator.run_for(8s);
+  isolate_mergers();
+  kill_leader();
+  ASSERT_THAT(run_call({.action = kRenew}, 35s), HasClaimError(ErrorCode::kUnavailable));
+  simulator.get_network().heal_all();
+  const ClaimVerdict verdict = run_call({.owner = "second"}).verdict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, kTaken), "verdict");
+}
+
 TEST_F(ClaimLeaderTest, NextLeaderDoesNotReviveAnEndedClaim) {
   create_story({.retention = 30s});
   for (const char* claim_id : {"job", "other"})
@@ -345,7 +361,9 @@ TEST_F(ClaimLeaderTest, PendingTakeRevokesAMemberOnlyOnceItWins) {
     simulator.run_for(9s);
     const auto reply = start_pending_take({.lease = 1h, .pool = "gpus", .pool_limit = 1});
     if (verdict == kStale) append_event({.timestamp = pending_request.unchanged_since});
-    if (verdict == kPoolFull) ASSERT_THAT(run_call(renewal), HasVerdict(kApplied));
+    if (verdict == kPoolFull) {
+      ASSERT_THAT(run_call(renewal), HasVerdict(kApplied));
+    }
     simulator.run_until([&] { return reply->has_value(); });
     EXPECT_THAT(*reply->value(), HasVerdict(verdict));
     EXPECT_THAT(run_call(renewal), HasVerdict(verdict == kApplied ? kFailed : kApplied));
@@ -432,8 +450,16 @@ TEST_F(ClaimLeaderTest, AcceptanceDoesNotApplyToBlocksThatAreDamagedBeforeTheLoa
     SimulatedMachine& machine = cluster.get_host(name).machine;
     machine.cut_power();
     for (const auto& [path, content] : machine.get_disk().take_snapshot().files) {
-      // A segment starts with its first block, and its index stays intact.
-      if (path.contains("/segments/")) machine.get_disk().find_file(path)->flip_bit(80);
+      const SegmentFileId file = parse_segment_file_name(path.substr(path.rfind('/') + 1));
+      if (!file) continue;
+      const auto read_range = [&bytes = content](ByteRange range) {
+        return bytes.substr(range.offset, range.size_bytes);
+      };
+      const SegmentFileTable table = *read_file_table(file, content.size(), read_range);
+      for (const SegmentFileEntry& entry : table.entries) {
+        // A segment starts with its first block, and its index stays intact.
+        if (entry.story == layout.story.id) machine.get_disk().find_file(path)->flip_bit(8 * entry.extent.bytes.offset);
+      }
     }
   }
   simulator.run_for(10s);

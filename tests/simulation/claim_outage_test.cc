@@ -259,7 +259,9 @@ TEST_P(LeaseChangeTest, RenewerFollowsALeaseThatAnotherClientSets) {
   std::optional<LeaseRenewer> renewer;
   renewer.emplace(first, kStory, ClaimHolder{claim_id, "first", 1}, [](const Result<void>&) { ADD_FAILURE(); });
   simulator.run_for(61s);
-  if (GetParam() == 10min) EXPECT_EQ(replay_events({.filter = {.kinds = {"claim-renewal"}}}).size(), 1);
+  if (GetParam() == 10min) {
+    EXPECT_EQ(replay_events({.filter = {.kinds = {"claim-renewal"}}}).size(), 1);
+  }
   for (int count = 0; count < 2; ++count) ASSERT_TRUE(update_claim(second, ClaimAction::kRenew, {.lease = 1s}));
   for (int count = 0; count < 200; ++count, simulator.run_for(200ms)) ASSERT_FALSE(take_claim(second, "second")->won);
   renewer.reset();

@@ -70,6 +70,14 @@ bool ClaimCall::require_status(bool is_needed) {
   return false;
 }
 
+bool ClaimCall::require_lease_clock() {
+  if (!store_.get_table().has_unconfirmed_expiry(store_.read_clocks()) || std::exchange(has_confirmed_clock_, true))
+    return true;
+  start_wait("no coordinator has confirmed that the leases were running");
+  leader_.partition.keeper.claims.coordinator_probe.confirm_availability(scope_.bind([this] { end_wait({}); }));
+  return false;
+}
+
 bool ClaimCall::require_ids(bool needs_claim_id) {
   const StoredShard& shard = store_.get_shard();
   std::vector operation_ids = {format_finish_id(request_.claim_id)};
@@ -159,6 +167,7 @@ void ClaimCall::decide_change() {
   const ClaimDecision decision = decide_claim_change(request_, current, store_.get_table(), store_.read_clocks());
   if (decision.error) return fail_call(*decision.error);
   if (!decision.stores_event) {
+    if (decision.verdict != ClaimVerdict::kApplied && !require_lease_clock()) return;
     // A member may have ended.
     const bool may_have_room = decision.verdict == ClaimVerdict::kPoolFull &&
                                !store_.get_table().get_entries().empty() &&

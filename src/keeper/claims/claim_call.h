@@ -49,6 +49,8 @@ class ClaimCall {
   bool require_table();
   // Fetches the cutoff and the retention, unless `is_needed` is false or the call has tried already.
   bool require_status(bool is_needed);
+  // Lets the lease clock catch up once, if a lease may have expired.
+  bool require_lease_clock();
   bool require_ids(bool needs_claim_id);
   bool require_record();
   void read_event(const std::string& operation_id, Timestamp timestamp);
@@ -81,6 +83,7 @@ class ClaimCall {
 
   uint64_t table_version_ = 0;
   bool has_requested_status_ = false;
+  bool has_confirmed_clock_ = false;
   std::optional<Duration> retention_;  // If a coordinator has answered.
   std::optional<ClaimIdCheck> ids_;    // The finish id, and then the claim's id unless that has the generated form.
   bool checks_claim_id_ = false;       // A finish does not, since that lookup would need a merger.

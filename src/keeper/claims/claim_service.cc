@@ -176,7 +176,7 @@ void ClaimService::handle_request(ListClaimsRequest request, Responder<ListClaim
 }
 
 bool ClaimService::try_finish_listing(Story& story, std::list<WaitingListing>::iterator listing) {
-  using Cutoff = WaitingListing::Cutoff;
+  using Check = WaitingListing::Check;
   ClaimStore& store = *story.store;
   if (const Result<void> loaded = store.require_table(/*is_change=*/false); !loaded) {
     const bool is_lost = loaded.error().code == ErrorCode::kDataLoss;
@@ -186,16 +186,23 @@ bool ClaimService::try_finish_listing(Story& story, std::list<WaitingListing>::i
     story.listings.erase(listing);
     return true;
   }
-  if (listing->cutoff == Cutoff::kUnchecked && !store.get_table().get_entries().empty() &&
+  if (listing->cutoff == Check::kUnchecked && !store.get_table().get_entries().empty() &&
       store.may_have_expired(store.get_table().get_min_retention_start())) {
-    listing->cutoff = Cutoff::kRequested;
+    listing->cutoff = Check::kRequested;
     store.refresh_cutoff(listing->scope.bind([this, &story, listing](auto /*retention*/) {
-      listing->cutoff = Cutoff::kChecked;
+      listing->cutoff = Check::kChecked;
       try_finish_listing(story, listing);
     }));
   }
-  if (listing->cutoff == Cutoff::kRequested) return false;
   const ClaimTime time = store.read_clocks();
+  if (listing->lease_clock == Check::kUnchecked && store.get_table().has_unconfirmed_expiry(time)) {
+    listing->lease_clock = Check::kRequested;
+    leader_.partition.keeper.claims.coordinator_probe.confirm_availability(listing->scope.bind([this, &story, listing] {
+      listing->lease_clock = Check::kChecked;
+      if (story.store->is_open()) try_finish_listing(story, listing);
+    }));
+  }
+  if (listing->cutoff == Check::kRequested || listing->lease_clock == Check::kRequested) return false;
   ListClaimsReply reply = store.get_table().list_claims(listing->request, time);
   reply.complete_through = std::max(time.partition_clock + 1ns, store.get_shard().record.min_stamp);
   reply.has_unleased_claims = store.get_summary().has_unleased_claims;

@@ -48,7 +48,10 @@ class ClaimService {
     ListClaimsRequest request;
     Responder<ListClaimsReply> responder;
     MonotonicTime deadline;
-    enum class Cutoff : uint8_t { kUnchecked, kRequested, kChecked } cutoff = Cutoff::kUnchecked;
+    // Each of these is at most one request to a coordinator.
+    enum class Check : uint8_t { kUnchecked, kRequested, kChecked };
+    Check cutoff = Check::kUnchecked;
+    Check lease_clock = Check::kUnchecked;
     CallbackScope scope;
   };
 

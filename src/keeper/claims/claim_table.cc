@@ -134,6 +134,11 @@ std::optional<std::vector<ClaimRecord>> ClaimTable::plan_admission(const std::st
   return revoked;
 }
 
+bool ClaimTable::has_unconfirmed_expiry(ClaimTime time) const {
+  const auto next = ids_by_lease_end_.lower_bound({time.lease_clock + 1ns, {}});
+  return next != ids_by_lease_end_.end() && next->first <= time.lease_clock + time.unconfirmed_time;
+}
+
 std::vector<ClaimRecord> ClaimTable::list_endangered_leases(Duration retention, ClaimTime time,
                                                             bool is_clock_stopped) const {
   std::vector<ClaimRecord> records;

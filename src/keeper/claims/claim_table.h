@@ -63,6 +63,8 @@ class ClaimTable {
   // Returns nothing if there are too few for that and for the pending takes, unless `claim_id` has one itself.
   std::optional<std::vector<ClaimRecord>> plan_admission(const std::string& pool, uint64_t limit,
                                                          std::string_view claim_id, ClaimTime time) const;
+  // Returns whether a lease would elapse on the lease clock if the unconfirmed time were added.
+  bool has_unconfirmed_expiry(ClaimTime time) const;
   // Returns the claims that a story with `retention` would end during their lease, once half of it has passed. While
   // the lease clock is stopped, that may be any claim with a running lease.
   std::vector<ClaimRecord> list_endangered_leases(Duration retention, ClaimTime time, bool is_clock_stopped) const;

@@ -21,6 +21,8 @@ class CoordinatorProbe {
   // Sends a request if one is due: about every 100 ms for a leader, whose lease clock waits for it, and otherwise once
   // a second.
   void continue_probing(bool is_leader);
+  // Runs `callback` once a request that is sent after this call has been answered or has failed.
+  void confirm_availability(Task callback);
   // Returns the latest period in which the coordinators were never silent for a second. It ends when the last answered
   // request was sent. If that is too long ago for any answer to continue it, returns an empty period at the current
   // time.
@@ -29,10 +31,15 @@ class CoordinatorProbe {
   std::vector<NodeEndpoint> list_mergers(StoryId story) const;
 
  private:
+  void send_request(Task callback);
+  void start_confirmation();
+
   Session& session_;
   std::optional<MonotonicTime> request_time_;
   std::optional<Period> available_period_;
   std::vector<NodeStatus> mergers_;
+  bool is_confirming_ = false;
+  std::vector<Task> waiters_;  // For the next confirmation.
   CallbackScope scope_;
 };
 

@@ -250,8 +250,12 @@ TEST_F(ClaimTableTest, RecordNamesOnlyReleasedGenerationsAsReleased) {
   constexpr uint64_t kLastGeneration = 60;
   for (uint64_t generation = 1; generation <= kLastGeneration; ++generation, advance_time(2s)) {
     ASSERT_EQ(run_call({.lease = 1s}), kApplied);
-    if (generation % 5 != 0) ASSERT_EQ(run_call({.action = kRelease, .generation = generation}), kApplied);
-    if (generation == 2) EXPECT_TRUE(find_record("job")->was_released_by(1));
+    if (generation % 5 != 0) {
+      ASSERT_EQ(run_call({.action = kRelease, .generation = generation}), kApplied);
+    }
+    if (generation == 2) {
+      EXPECT_TRUE(find_record("job")->was_released_by(1));
+    }
   }
   const uint64_t oldest_takeover = kLastGeneration - 5 * kMaxUnreleasedGenerationCount;
   for (uint64_t generation = 0; generation <= kLastGeneration; ++generation)
