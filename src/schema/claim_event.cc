@@ -106,6 +106,17 @@ Result<std::vector<uint64_t>> decode_generations(const JsonMember& member) {
   return generations;
 }
 
+Result<void> decode_legacy_member(const JsonMember& member, PayloadMembers& members) {
+  const auto [name, text] = std::pair(member.name, member.text);
+  if (name == "take_step") return parse_value(text, members.take_number);
+  if (name == "lease_delay") return parse_value(text, members.lease_delay);
+  if (name == "timestamp") return assign_result(parse_timestamp(text), members.timestamp);
+  if (name == "previous") return parse_value(text, members.previous);
+  if (name == "unchanged_since") return assign_result(parse_timestamp(text), members.legacy.unchanged_since);
+  if (name == "kinds") return assign_result(decode_string_list(member), members.legacy.kinds);
+  return {};
+}
+
 Result<void> decode_member(const JsonMember& member, PayloadMembers& members) {
   const auto [name, text] = std::pair(member.name, member.text);
   ClaimRecord& record = members.record;
@@ -135,13 +146,7 @@ Result<void> decode_member(const JsonMember& member, PayloadMembers& members) {
   if (name == "unreleased") return assign_result(decode_generations(member), record.unreleased_generations);
   if (name == "payload") return parse_value(text, members.payload);
   if (name == "payload_base64") return assign_result(decode_base64(text), members.payload);
-  if (name == "take_step") return parse_value(text, members.take_number);
-  if (name == "lease_delay") return parse_value(text, members.lease_delay);
-  if (name == "timestamp") return assign_result(parse_timestamp(text), members.timestamp);
-  if (name == "previous") return parse_value(text, members.previous);
-  if (name == "unchanged_since") return assign_result(parse_timestamp(text), members.legacy.unchanged_since);
-  if (name == "kinds") return assign_result(decode_string_list(member), members.legacy.kinds);
-  return {};
+  return decode_legacy_member(member, members);
 }
 
 std::optional<PayloadMembers> decode_members(std::string_view object) {
