@@ -124,7 +124,10 @@ class StoryProgress:
 
 @dataclass(frozen=True)
 class ClusterStatus:
-    """The health of a cluster. `problems` is empty if it is healthy."""
+    """The health of a cluster. `problems` is empty if it is healthy.
+
+    `tolerated_failure` is "zone", "machine" or "none": what could fail now, with its disks, while every promise holds.
+    """
 
     is_ready: bool
     balancer: str
@@ -139,6 +142,7 @@ class ClusterStatus:
     max_clock_error: float
     lagging_story_count: int
     stories: list[StoryProgress]
+    tolerated_failure: str
 
     @property
     def is_healthy(self) -> bool:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 #include <vector>
 
 #include "core/settings.h"
@@ -15,6 +16,8 @@ struct CoordinatorOptions {
   double max_utilization = 0.55;
   uint64_t max_shard_count = 64;  // Automatic splitting stops here. Only tests change it.
   Duration merge_after = 1min;
+  std::vector<std::string> etcd_zones;
+  std::vector<std::string> etcd_endpoints;  // A copy of EtcdOptions::endpoints.
 
   Duration get_default_window() const { return acceptance_window > 0s ? acceptance_window : Duration(15ms); }
 
@@ -30,6 +33,8 @@ struct CoordinatorOptions {
         {"balancer.max_utilization", &max_utilization,
          "Busy fraction of a keeper above which its shards are split or moved; 1 turns that off", "0.01..1"},
         {"balancer.merge_after", &merge_after, "Time at low load after which a story's shards are joined", "1s..365d"},
+        {"etcd.zones", &etcd_zones,
+         "Zone of each voting etcd member, for `status`; by default that of the nodes on the hosts of etcd.endpoints"},
     };
   }
 };

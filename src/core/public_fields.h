@@ -82,7 +82,7 @@ template <>
 struct FieldTable<ClusterStatus> {
   STORYLOG_FIELDS((1, is_ready), (2, balancer), (3, keepers), (4, mergers), (5, coordinators), (6, partition_count),
                   (7, story_count), (8, problems), (9, events_per_second), (10, bytes_per_second),
-                  (11, max_clock_error), (12, lagging_story_count), (13, stories))
+                  (11, max_clock_error), (12, lagging_story_count), (13, stories), (150, tolerated_failure))
 };
 
 template <typename Item>

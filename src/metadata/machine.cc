@@ -7,7 +7,8 @@
 namespace storylog {
 
 MachineId get_machine_id(const NodeRecord& node) {
-  return {node.machine.empty() ? 0 : compute_hash64(node.machine), compute_hash64(node.boot_id)};
+  return {node.machine.empty() ? 0 : compute_hash64(node.machine), compute_hash64(node.boot_id),
+          node.zone.empty() ? 0 : compute_hash64(node.zone)};
 }
 
 bool is_same_machine(const NodeRecord& left, const NodeRecord& right) {

@@ -42,6 +42,8 @@ struct NodeContext {
   // Only on a coordinator: the sealed CatalogHeads that the node's mirror has received since the role last took them.
   std::shared_ptr<std::map<StoryId, std::string>> new_catalog_heads =
       std::make_shared<std::map<StoryId, std::string>>();
+  // Only on a coordinator: etcd's voting members at the last health check. Zero if unknown.
+  std::shared_ptr<size_t> etcd_member_count = std::make_shared<size_t>();
 };
 
 // A keeper, merger or coordinator. It starts in its constructor, and is destroyed only when its event loop will

@@ -150,10 +150,11 @@ struct NodeStatus {
 };
 
 struct ListMergersReply {
-  std::vector<NodeStatus> mergers;      // Sorted by name. A merger that was removed is not listed.
-  std::vector<PartitionId> partitions;  // All of them, sorted.
+  std::vector<NodeStatus> mergers;                         // Sorted by name. A merger that was removed is not listed.
+  std::vector<PartitionId> partitions;                     // All of them, sorted.
+  FailureDomain failure_domain = FailureDomain::kMachine;  // The two copies of a file must not share one.
 
-  STORYLOG_FIELDS((1, mergers), (2, partitions))
+  STORYLOG_FIELDS((1, mergers), (2, partitions), (150, failure_domain))
 };
 
 struct ListMergersRequest {

@@ -40,12 +40,16 @@ struct NodeRecord {
                   (9, boot_id), (10, is_single_machine), (95, oldest_version), (96, newest_version))
 };
 
-// Identifies the machine of a NodeRecord.
+// What may fail as a whole, with its disks. See metadata/placement.h.
+enum class FailureDomain : uint8_t { kMachine = 0, kZone = 1 };
+
+// Identifies the machine of a NodeRecord, and its zone.
 struct MachineId {
   uint64_t label_hash = 0;  // Zero if the node is unlabelled.
   uint64_t boot_id_hash = 0;
+  uint64_t zone_hash = 0;  // Zero if the node has no zone.
 
-  STORYLOG_FIELDS((1, label_hash), (2, boot_id_hash))
+  STORYLOG_FIELDS((1, label_hash), (2, boot_id_hash), (150, zone_hash))
 };
 
 struct EpochMember {
@@ -61,7 +65,7 @@ struct EpochRecord {
   Epoch number;
   LogIndex base_index = 0;
   LogIndex checkpoint_index = 0;     // The entry that follows the carried-over ones. Committed before activation.
-  std::vector<EpochMember> members;  // The first is the leader. No two run on one machine.
+  std::vector<EpochMember> members;  // The first is the leader. No two share a failure domain.
   bool has_wal_progress = false;     // Its members record their log ends outside the WAL, unlike in version 0.1.0.
 
   STORYLOG_FIELDS((1, number), (2, base_index), (3, checkpoint_index), (4, members), (10, has_wal_progress))
@@ -86,10 +90,12 @@ struct PartitionRecord {
   uint64_t salvage_number =
       0;  // Rises with each claim while a loss is accepted, and selects an unused range of indexes.
   std::vector<std::string> replaceable_homes;  // Another available keeper could become a home in their place.
+  // Applies to the members of new epochs. It becomes the cluster's once no two homes share one.
+  FailureDomain failure_domain = FailureDomain::kMachine;
 
   STORYLOG_FIELDS((1, id), (2, homes), (3, spares), (4, lost_nodes), (5, last_claimed_epoch), (6, epochs),
                   (7, claimant), (8, trim_index), (20, accepted_loss_epoch), (21, unrepaired_epoch),
-                  (22, salvage_number), (30, replaceable_homes))
+                  (22, salvage_number), (30, replaceable_homes), (150, failure_domain))
 };
 
 // Where to find a partition. A stale route is always safe.
