@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kWriteThreadCount = 8;  // They mostly wait for fsync.
 constexpr uint64_t kLargeCompactionIdCount = uint64_t{1} << 24;
+constexpr uint64_t kMaxBufferedIdCount = 8192;
 constexpr double kGrowthFactor = 2;
 constexpr double kSearchedGrowthFactor = 0.25;
 
@@ -24,7 +25,11 @@ Timestamp IdSliceState::get_indexed_through() const {
 IdIndex::IdIndex(const MergerContext& context)
     : context_(context),
       directory_(context.runtime.get_file_system(), context.data_directory),
-      deletion_timer_(context.runtime, 1s, [this] { delete_unused_files(); }),
+      timer_(context.runtime, 1s,
+             [this] {
+               flush_due_slices();
+               delete_unused_files();
+             }),
       write_pool_(context.runtime.create_worker_pool("id-write", kWriteThreadCount)),
       compaction_pool_(context.runtime.create_worker_pool("id-compact", 1)),
       large_compaction_pool_(context.runtime.create_worker_pool("id-compact", 2)) {
@@ -66,11 +71,62 @@ void IdIndex::apply_record(StoryId story, const CatalogRecord& record) {
 }
 
 void IdIndex::add_ids(IdFileDirectory::Draft draft, const Callback<void>& callback) {
-  const IdSlice slice = draft.slice;
-  for (const IdFilePointer& id_file : get_state(slice).id_files) {
-    if (id_file->range.end == draft.range.start && id_file->is_small()) draft.id_files = {id_file};
+  IdFileDirectory::Draft buffered = draft;
+  add_preceding_files(buffered, /*is_written=*/false);
+  uint64_t id_count = 0;
+  for (const auto& section : buffered.sections) id_count += section->size() >> draft.slice.bit_count;
+  for (const IdFilePointer& id_file : buffered.id_files) id_count += id_file->id_count;
+  if (id_count >= kMaxBufferedIdCount) return write_ids(std::move(draft), callback);
+  buffered.nonce = context_.runtime.generate_random();
+  write_pool_->compute_result([buffered = std::move(buffered)] { return IdFileDirectory::buffer_file(buffered); },
+                              [this, callback](const IdFilePointer& id_file) {
+                                schedule_flush(id_file->slice);
+                                add_file(id_file);
+                                callback({});
+                              });
+}
+
+void IdIndex::add_preceding_files(IdFileDirectory::Draft& draft, bool is_written) const {
+  const Timestamp new_start = draft.range.start;
+  const std::vector<IdFilePointer> id_files = get_state(draft.slice).id_files;
+  for (auto next = id_files.rbegin(); next != id_files.rend(); ++next) {
+    const IdFile& id_file = **next;
+    if (id_file.range.end > new_start) continue;
+    if (id_file.range.end < draft.range.start) return;
+    // The buffered file overlaps one that was written while it was being extended.
+    if (!id_file.buffered_locations && !(is_written && id_file.is_small())) {
+      draft.range.start = id_file.range.end;
+      return;
+    }
+    draft.id_files.push_back(*next);
+    draft.range.start = id_file.range.start;
+    if (!id_file.buffered_locations) return;
   }
-  if (!draft.id_files.empty()) draft.range.start = draft.id_files.front()->range.start;
+}
+
+void IdIndex::schedule_flush(IdSlice slice) {
+  // No segment is archived within a grace period.
+  const Duration delay = std::min(context_.options.collect_interval, context_.options.archive_grace / 2);
+  flush_times_.try_emplace(slice, context_.get_monotonic_time() + delay);
+}
+
+void IdIndex::flush_due_slices() {
+  std::erase_if(flush_times_, [this, now = context_.get_monotonic_time()](const auto& entry) {
+    const IdSlice slice = entry.first;
+    if (entry.second > now) return false;
+    for (const IdFilePointer& id_file : get_state(slice).id_files) {
+      if (!id_file->buffered_locations) continue;
+      write_ids({slice, {id_file->range.end, id_file->range.end}}, [this, slice](const Result<void>& written) {
+        if (!written) schedule_flush(slice);
+      });
+    }
+    return true;
+  });
+}
+
+void IdIndex::write_ids(IdFileDirectory::Draft draft, const Callback<void>& callback) {
+  const IdSlice slice = draft.slice;
+  add_preceding_files(draft, /*is_written=*/true);
   // Segments stop at the reserve, and their ids must still fit.
   write_file(*write_pool_, std::move(draft), context_.options.disk_reserve_bytes / 2,
              [this, slice, callback](const Result<void>& written) {
@@ -113,6 +169,7 @@ void IdIndex::start_compaction(IdSlice slice) {
   std::erase_if(state.id_files, [&, indexed_through = state.get_indexed_through()](const IdFilePointer& id_file) {
     return id_file->range.end <= compacting_through || id_file->range.end > indexed_through;
   });
+  while (!state.id_files.empty() && state.id_files.back()->buffered_locations) state.id_files.pop_back();
   if (state.id_files.empty() || state.id_files.back()->is_small()) return;
   const bool is_searched = std::exchange(searched_id_counts_[slice], 0) > state.id_files.back()->id_count / 4;
   const auto inputs = plan_id_file_compaction(state.id_files, is_searched ? kSearchedGrowthFactor : kGrowthFactor);
@@ -163,7 +220,9 @@ void IdIndex::remove_obsolete_files(IdSlice slice) {
 void IdIndex::remove_files_if(IdSlice slice, const std::function<bool(const IdFile&)>& predicate) {
   std::vector<IdFilePointer>& id_files = id_files_[slice];
   for (size_t index = id_files.size(); index-- > 0;) {
-    if (predicate(*id_files[index])) removed_files_.push_back(std::move(id_files[index]));
+    if (!predicate(*id_files[index])) continue;
+    IdFilePointer id_file = std::move(id_files[index]);
+    if (!id_file->buffered_locations) removed_files_.push_back(std::move(id_file));
   }
   std::erase(id_files, nullptr);
   if (!id_files.empty()) return;

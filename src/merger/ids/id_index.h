@@ -28,6 +28,9 @@ struct IdSliceState {
 //
 // An id file is derived from the published segments of its range, so any files that cover a range are correct, and
 // mergers need no coordination. Removing a file only lowers get_indexed_through.
+//
+// A slice's newest ids are buffered in memory for up to a minute, because creating a file for each small segment costs
+// more than indexing it. After a restart they are read again, from segments that are not archived yet.
 class IdIndex {
  public:
   // Lists the existing files before it returns.
@@ -60,6 +63,11 @@ class IdIndex {
  private:
   void write_file(WorkerPool& pool, IdFileDirectory::Draft draft, uint64_t reserve_bytes,
                   const Callback<void>& callback);
+  // Extends `draft` backwards over the buffered file that ends at its start, and over a small file if it `is_written`.
+  void add_preceding_files(IdFileDirectory::Draft& draft, bool is_written) const;
+  void write_ids(IdFileDirectory::Draft draft, const Callback<void>& callback);
+  void schedule_flush(IdSlice slice);
+  void flush_due_slices();
   void remove_obsolete_files(IdSlice slice);
   // Passes the files to `predicate` from the newest to the oldest.
   void remove_files_if(IdSlice slice, const std::function<bool(const IdFile&)>& predicate);
@@ -74,7 +82,8 @@ class IdIndex {
   std::multimap<IdSlice, Timestamp> compaction_ends_;       // Of the compactions in progress.
   std::vector<IdFilePointer> removed_files_;                // Each is deleted once nothing else refers to it.
   std::set<StoryId> failed_stories_;
-  PeriodicTimer deletion_timer_;
+  std::map<IdSlice, MonotonicTime> flush_times_;  // Of the slices with a buffered file.
+  PeriodicTimer timer_;
   std::unique_ptr<WorkerPool> write_pool_;
   std::unique_ptr<WorkerPool> compaction_pool_;
   std::unique_ptr<WorkerPool> large_compaction_pool_;

@@ -52,8 +52,8 @@ IdFileCursor::IdFileCursor(const IdFile& id_file, Result<std::shared_ptr<File>> 
 }
 
 void IdFileCursor::seek_key(IdKey key) {
-  if (const uint64_t home_index = get_home_block_index(*id_file_, key); home_index >= next_block_index_) {
-    next_block_index_ = home_index;
+  if (id_file_ != nullptr && get_home_block_index(*id_file_, key) >= next_block_index_) {
+    next_block_index_ = get_home_block_index(*id_file_, key);
     position_ = locations_.size();
   }
   while (get_location() != nullptr && locations_[position_].key < key)

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,7 +14,7 @@
 
 namespace storylog {
 
-// Describes an id file. Its name holds all of these fields except `is_damaged`.
+// Describes an id file. Its name holds the fields up to `block_count`.
 struct IdFile {
   IdSlice slice;
   TimeRange range;
@@ -22,6 +23,8 @@ struct IdFile {
   uint64_t home_block_count = 0;
   uint64_t block_count = 0;
   mutable std::atomic<bool> is_damaged = false;  // Set by the reader that finds out.
+  // If present, the file exists only here, and counts as one block.
+  std::optional<std::vector<IdLocation>> buffered_locations;
 
   // A small file is not fsynced, and is written again with the next ids. Few segments suffice to rebuild it.
   bool is_small() const;

@@ -37,6 +37,15 @@ bool is_in_slice(const IdLocation& location, IdSlice slice) {
   return select_id_slice(slice.story, slice.bit_count, location.get_fingerprint()) == slice;
 }
 
+std::string encode_slice(std::span<const IdLocation> locations, IdSlice slice) {
+  std::string bytes;
+  bytes.reserve(locations.size_bytes());
+  for (const IdLocation& location : locations) {
+    if (is_in_slice(location, slice)) bytes.append(view_bytes(location));
+  }
+  return bytes;
+}
+
 std::vector<IdLocation> sort_section_locations(const IdFileDirectory::Draft& draft) {
   std::vector<IdLocation> locations;
   for (const auto& section : draft.sections) {
@@ -76,6 +85,7 @@ Result<void> merge_inputs(std::vector<IdFileCursor> inputs, PendingIdFile& outpu
 std::string IdFileDirectory::make_path(const IdFile& id_file) const { return path_ + "/" + make_file_name(id_file); }
 
 IdFileCursor IdFileDirectory::open_cursor(const IdFile& id_file, size_t blocks_per_read) const {
+  if (id_file.buffered_locations) return IdFileCursor(*id_file.buffered_locations);
   return {id_file, file_system_.open_file(make_path(id_file), OpenMode::kRead), blocks_per_read};
 }
 
@@ -111,21 +121,43 @@ Result<IdFilePointer> IdFileDirectory::write_file(const Draft& draft, uint64_t r
   return file.finish_file(created ? merge_inputs(std::move(inputs), file) : created);
 }
 
+IdFilePointer IdFileDirectory::buffer_file(const Draft& draft) {
+  std::vector<IdLocation> locations = sort_section_locations(draft);
+  for (const IdFilePointer& input : draft.id_files) {
+    std::vector<IdLocation> merged;
+    merged.reserve(locations.size() + input->id_count);
+    std::ranges::set_union(locations, input->buffered_locations.value(), std::back_inserter(merged));
+    locations = std::move(merged);
+  }
+  std::erase_if(locations, [&](const IdLocation& location) { return !draft.range.contains(location.timestamp); });
+  const auto id_file = std::make_shared<IdFile>();
+  id_file->slice = draft.slice;
+  id_file->range = draft.range;
+  id_file->nonce = draft.nonce;
+  id_file->id_count = locations.size();
+  id_file->block_count = 1;
+  id_file->buffered_locations = std::move(locations);
+  return id_file;
+}
+
 Result<IdFilePage> IdFileDirectory::read_page(const IdFile& id_file, IdSlice slice, uint64_t block_index,
                                               size_t block_count) const {
+  if (id_file.buffered_locations) return IdFilePage{encode_slice(*id_file.buffered_locations, slice), 1};
   IdFileCursor cursor = open_cursor(id_file, block_count);
   const std::span<const IdLocation> locations = cursor.read_locations_at(block_index);
   if (auto status = cursor.get_status(); !status) return status.error();
-  IdFilePage page{.next_block_index = cursor.get_next_block_index()};
-  page.location_bytes.reserve(locations.size_bytes());
-  for (const IdLocation& location : locations) {
-    if (is_in_slice(location, slice)) page.location_bytes.append(view_bytes(location));
-  }
-  return page;
+  return IdFilePage{encode_slice(locations, slice), cursor.get_next_block_index()};
 }
 
 Result<void> IdFileDirectory::find_keys(const IdFile& id_file, std::span<const IdKey> keys,
                                         std::vector<IdLocation>& matches) const {
+  if (id_file.buffered_locations) {
+    for (const IdKey key : keys) {
+      std::ranges::copy(std::ranges::equal_range(*id_file.buffered_locations, key, {}, &IdLocation::key),
+                        std::back_inserter(matches));
+    }
+    return {};
+  }
   IdFileCursor cursor = open_cursor(id_file, 1);
   for (const IdKey key : keys) {
     cursor.seek_key(key);

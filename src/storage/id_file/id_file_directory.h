@@ -33,6 +33,8 @@ class IdFileDirectory {
   std::vector<IdFilePointer> load_files() const;
   // Fails with kOverloaded if it would leave less than `reserve_bytes` of the disk free.
   Result<IdFilePointer> write_file(const Draft& draft, uint64_t reserve_bytes) const;
+  // Returns a file with buffered_locations. Requires that the draft's id files have them too.
+  static IdFilePointer buffer_file(const Draft& draft);
   void remove_file(const IdFile& id_file) const;
   // Makes running and later calls of write_file fail, since a large one takes minutes.
   void cancel_writes() { is_cancelled_ = true; }

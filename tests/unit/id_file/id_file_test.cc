@@ -97,6 +97,23 @@ TEST_F(IdFileTest, SlicesPartitionTheIds) {
   EXPECT_EQ(id_count, 1000);
 }
 
+TEST_F(IdFileTest, ABufferedFileServesLikeAWrittenOne) {
+  IdFileDirectory::Draft draft = make_draft(400, 1000);
+  draft.id_files = {IdFileDirectory::buffer_file(make_draft(0, 500))};
+  draft.range.start = make_timestamp(100);
+  const IdFilePointer buffered = IdFileDirectory::buffer_file(draft);
+  const IdFilePointer written = write_file(draft);
+  ASSERT_EQ(buffered->id_count, 900);
+  for (int64_t time = 0; time < 1000; ++time)
+    ASSERT_EQ(find_key(*buffered, make_key(time)), find_key(*written, make_key(time)));
+  EXPECT_EQ(directory_.read_page(*buffered, draft.slice, 0, 100)->location_bytes,
+            directory_.read_page(*written, draft.slice, 0, 100)->location_bytes);
+  const auto build_filter = [&](const IdFilePointer& id_file) {
+    return std::string(view_array<IdFilterBlock>(*directory_.build_filter_part({&id_file, 1}, 4, 0)));
+  };
+  EXPECT_EQ(build_filter(buffered), build_filter(written));
+}
+
 TEST_F(IdFileTest, PagesCopyExactlyOneSlice) {
   IdFileDirectory::Draft draft = make_draft(0, 10'000);
   const IdFilePointer source = write_file(draft);

@@ -420,6 +420,52 @@ TEST_F(IdIndexTest, KeepsOldIdsThroughAPowerLoss) {
   for (int round = 0; round < 3; ++round) EXPECT_LT(append_ids(std::to_string(round)), 100ms);
 }
 
+// With the default intervals, a holder buffers ids for a minute.
+class BufferedIdTest : public IdIndexTest {
+ protected:
+  static constexpr int kRoundCount = 10;
+
+  void SetUp() override {
+    options_ = {.merge_after = 500ms};
+    disable_filters();
+    start_cluster();
+    for (int round = 0; round < kRoundCount; ++round) {
+      append_ids(std::to_string(round));
+      append_events();
+      wait_until_merged();
+    }
+    ASSERT_THAT(list_id_holders(), testing::IsEmpty());
+    set_archive_outage(true);
+  }
+
+  void expect_duplicates(Duration max_duration) {
+    for (int round = 0; round < kRoundCount; ++round) EXPECT_LT(append_ids(std::to_string(round)), max_duration);
+  }
+};
+
+TEST_F(BufferedIdTest, AnswersRetriesAndThenBecomesOneFile) {
+  expect_duplicates(100ms);
+  simulator_.run_for(62s);
+  ASSERT_EQ(list_id_holders().size(), 2);
+  for (Host* holder : list_id_holders()) EXPECT_EQ(list_id_files(*holder).size(), 1);
+  expect_duplicates(100ms);
+}
+
+TEST_F(BufferedIdTest, AnswersRetriesAfterARestartOfAllMergers) {
+  for (Host* merger : list_mergers()) merger->process->kill();
+  simulator_.run_for(1s);
+  expect_duplicates(3s);
+}
+
+TEST_F(BufferedIdTest, ALargeSegmentIsWrittenAtOnceWithTheBufferedIds) {
+  append_ids("large", 10'000);
+  append_events();
+  wait_until_merged();
+  EXPECT_EQ(list_id_holders().size(), 2);
+  expect_duplicates(100ms);
+  append_ids("large", 10'000);
+}
+
 TEST_F(IdIndexTest, RemovesTheFilesOfADeletedStory) {
   start_cluster();
   archive_ids("old");
