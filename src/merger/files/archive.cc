@@ -2,14 +2,13 @@
 
 #include "core/logging.h"
 #include "runtime/concurrent_loop.h"
+#include "storage/segment/range_group.h"
 
 namespace storylog {
 namespace {
 
 constexpr size_t kReadThreadCount = 256;
 constexpr size_t kMaxRequestsPerRead = 32;
-// At 100 MB/s, skipping this much saves less than a tenth of a request's latency.
-constexpr uint64_t kMaxJoinedGapBytes = 256 * kKiB;
 constexpr size_t kWriteThreadCount = 4;
 constexpr size_t kMaintenanceThreadCount = 6;
 constexpr size_t kCachedEntryCount = 250'000;
@@ -20,18 +19,6 @@ constexpr Duration kFailureLogInterval = 10s;
 Result<void> upload_file(ObjectStore& store, const EncodedFile& file) {
   const Result<void> stored = store.put_object(make_archive_key(file.table.file), file.bytes.view());
   return stored ? write_file_summary(store, file.table, file.bytes.view()) : stored;
-}
-
-// Divides `ranges` into consecutive groups, each ascending and with small gaps.
-std::vector<std::vector<ByteRange>> group_nearby_ranges(const std::vector<ByteRange>& ranges) {
-  std::vector<std::vector<ByteRange>> groups;
-  uint64_t end = 0;
-  for (const ByteRange range : ranges) {
-    if (groups.empty() || range.offset < end || range.offset - end >= kMaxJoinedGapBytes) groups.emplace_back();
-    groups.back().push_back(range);
-    end = range.offset + range.size_bytes;
-  }
-  return groups;
 }
 
 }  // namespace
@@ -90,38 +77,24 @@ void Archive::restore_file(const EncodedFile& file, const Callback<void>& callba
 
 void Archive::read_ranges(const Extent& extent, const std::vector<ByteRange>& ranges,
                           const Callback<std::string>& callback) {
-  std::vector<std::vector<ByteRange>> groups = group_nearby_ranges(ranges);
-  if (groups.size() == 1) return read_range_group(extent, ranges, callback);
-  const auto parts = std::make_shared<std::vector<std::string>>(groups.size());
-  auto read_part = [this, extent, parts, groups = std::move(groups)](size_t index, const Callback<void>& on_done) {
-    read_range_group(extent, groups[index], [parts, index, on_done](Result<std::string> bytes) {
-      if (bytes) (*parts)[index] = std::move(*bytes);
+  const auto groups = std::make_shared<const std::vector<RangeGroup>>(group_nearby_ranges(ranges));
+  const auto contents = std::make_shared<std::vector<std::string>>(groups->size());
+  const auto read_group = [this, extent, groups, contents](size_t index, const Callback<void>& on_done) {
+    read_range(extent, (*groups)[index].bytes, [contents, index, on_done](Result<std::string> bytes) {
+      if (bytes) (*contents)[index] = std::move(*bytes);
       on_done(bytes ? Result<void>() : bytes.error());
     });
   };
-  run_operations(runtime_, parts->size(), kMaxRequestsPerRead, std::move(read_part),
-                 [parts, callback](const Result<void>& result) {
-                   if (!result) return callback(result.error());
-                   std::string bytes;
-                   for (const std::string& part : *parts) bytes += part;
-                   callback(std::move(bytes));
-                 });
+  run_operations(runtime_, groups->size(), kMaxRequestsPerRead, read_group, [=](const Result<void>& result) {
+    result ? callback(extract_ranges(ranges, *groups, std::move(*contents))) : callback(result.error());
+  });
 }
 
-void Archive::read_range_group(const Extent& extent, std::vector<ByteRange> ranges,
-                               const Callback<std::string>& callback) {
+void Archive::read_range(const Extent& extent, ByteRange range, const Callback<std::string>& callback) {
   const SegmentFileId file = extent.file;
   const RewrittenFilePointer* cached = rewritten_files_.find(file);
   const auto rewritten = std::make_shared<RewrittenFilePointer>(cached != nullptr ? *cached : nullptr);
-  auto job = [this, extent, rewritten, ranges = std::move(ranges)]() -> Result<std::string> {
-    const uint64_t offset = ranges.front().offset;
-    Result<std::string> joined = read_archived_ranges(
-        *store_, extent, {{offset, ranges.back().offset + ranges.back().size_bytes - offset}}, *rewritten);
-    if (!joined || ranges.size() == 1) return joined;
-    std::string bytes;
-    for (const ByteRange range : ranges) bytes.append(*joined, range.offset - offset, range.size_bytes);
-    return bytes;
-  };
+  auto job = [this, extent, rewritten, range] { return read_archived_ranges(*store_, extent, {range}, *rewritten); };
   run_job<std::string>(*read_pool_, std::move(job), [this, file, rewritten, callback](Result<std::string> bytes) {
     if (*rewritten) rewritten_files_.insert(file, *rewritten, (*rewritten)->entries.size());
     if (bytes) last_read_time_ = runtime_.get_monotonic_time();

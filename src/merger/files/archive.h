@@ -65,7 +65,7 @@ class Archive {
   }
   template <typename T, typename Job>
   void run_upload(Job job, const Callback<T>& callback);
-  void read_range_group(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
+  void read_range(const Extent& extent, ByteRange range, const Callback<std::string>& callback);
   void handle_failure(const Error& error);
 
   Runtime& runtime_;

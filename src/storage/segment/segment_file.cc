@@ -6,6 +6,7 @@
 #include "core/bytes.h"
 #include "core/hash.h"
 #include "core/logging.h"
+#include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -88,14 +89,14 @@ std::string encode_file_trailer(const SegmentFileTable& table) {
 }
 
 Result<std::string> read_byte_ranges(std::span<const ByteRange> ranges, const ByteRangeReader& read) {
-  if (ranges.size() == 1) return read(ranges.front());
-  std::string concatenation;
-  for (const ByteRange range : ranges) {
-    const Result<std::string> bytes = read(range);
+  const std::vector<RangeGroup> groups = group_nearby_ranges(ranges);
+  std::vector<std::string> contents;
+  for (const RangeGroup& group : groups) {
+    Result<std::string> bytes = read(group.bytes);
     if (!bytes) return bytes.error();
-    concatenation.append(*bytes);
+    contents.push_back(std::move(*bytes));
   }
-  return concatenation;
+  return extract_ranges(ranges, groups, std::move(contents));
 }
 
 Result<SegmentFileTable> read_file_table(SegmentFileId file, uint64_t file_size_bytes, const ByteRangeReader& read) {

@@ -5,15 +5,17 @@
 
 #include "core/units.h"
 #include "storage/segment/block_codec.h"
+#include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
 
 namespace storylog {
 namespace {
 
-// A read takes no further row group once it has reached either limit.
+// A read takes no further row group once it has reached one of these limits.
 constexpr size_t kReadRecordBytes = kMiB;
-constexpr size_t kReadRangeCount = 8;
+constexpr size_t kReadRangeCount = 8;  // Nearby ones count once.
+constexpr size_t kReadNearbyRangeCount = 128;
 // Saving less than this is not worth another request.
 constexpr size_t kRequestCostBytes = 16 * kKiB;
 // The writer ends a block with the event that takes it to 128 KiB.
@@ -97,6 +99,11 @@ void add_block(BlockRead& read, const SegmentBlock& block) {
   read.ranges.back().size_bytes += block.bytes.size_bytes;
   read.record_bytes += block.record_bytes;
   read.blocks.push_back(block);
+}
+
+bool is_full(const BlockRead& read) {
+  if (read.record_bytes >= kReadRecordBytes || read.ranges.size() >= kReadNearbyRangeCount) return true;
+  return read.ranges.size() >= kReadRangeCount && group_nearby_ranges(read.ranges).size() >= kReadRangeCount;
 }
 
 std::string encode_in_story_order(const std::vector<EventView>& events, const SegmentQuery& query) {
@@ -184,9 +191,7 @@ std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const Segment
   for (const RowGroup& row_group : index.row_groups) {
     const Timestamp start = std::exchange(next_start, row_group.end);
     if (row_group.end <= query.start.timestamp) continue;
-    if (reads.back().record_bytes >= kReadRecordBytes || reads.back().ranges.size() >= kReadRangeCount) {
-      reads.emplace_back();
-    }
+    if (is_full(reads.back())) reads.emplace_back();
     const bool needs_any_run = !query.targets || query.targets->times.overlaps_range(start, row_group.end);
     const std::vector<RunSpan> spans = list_overlapping_spans(segment_spans, start, row_group.end);
     if (reads.back().blocks.empty()) reads.back().start = start;

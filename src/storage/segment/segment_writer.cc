@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include <algorithm>
+#include <map>
+#include <set>
 
 #include "core/hash.h"
 #include "core/logging.h"
@@ -22,6 +24,10 @@ constexpr size_t kBlockBytes = 128 * kKiB;
 constexpr size_t kMinBlockBytes = 16 * kKiB;  // Kinds with less than this in a row group share blocks.
 // A smaller segment is always fetched whole, so a stored run table would save no request.
 constexpr size_t kMinBytesForRunTable = 8 * kKiB;
+
+// A smaller segment takes few requests anyway.
+constexpr size_t kMinBytesForRegions = kMiB;
+constexpr size_t kRareKindDivisor = 20;
 
 using EventPointers = std::span<const EventView* const>;
 
@@ -115,6 +121,21 @@ ByteRange copy_section(std::string& target, std::string_view source, ByteRange r
   return append_section(target, source.substr(range.offset, range.size_bytes));
 }
 
+// Returns the kinds that are the first of blocks with under a twentieth of the segments' bytes.
+std::set<std::string_view> find_rare_kinds(std::span<const EncodedSegment> segments, size_t size_bytes) {
+  std::map<std::string_view, size_t> bytes_by_kind;
+  for (const EncodedSegment& segment : segments) {
+    for (const RowGroup& row_group : segment.index.row_groups) {
+      for (const SegmentBlock& block : row_group.blocks) bytes_by_kind[block.kinds.min] += block.bytes.size_bytes;
+    }
+  }
+  std::set<std::string_view> kinds;
+  for (const auto& [kind, kind_bytes] : bytes_by_kind) {
+    if (kind_bytes < size_bytes / kRareKindDivisor) kinds.insert(kind);
+  }
+  return kinds;
+}
+
 void append_run_table(EncodedSegment& segment, const Result<std::string>& table) {
   if (table && table->size() <= kMaxRunTableBytes) segment.index.run_table = append_section(segment.bytes, *table);
 }
@@ -160,12 +181,25 @@ EncodedSegment concatenate_segments(std::span<const EncodedSegment> segments) {
     STORYLOG_CHECK(segment.index.story == first.story && segment.index.start == result.index.end);
     result.index.end = segment.index.end;
     if (result.index.row_groups.empty()) result.index.empty_through = segment.index.empty_through;
-    for (RowGroup row_group : segment.index.row_groups) {
-      for (SegmentBlock& block : row_group.blocks) block.bytes = copy_section(result.bytes, segment.bytes, block.bytes);
-      result.index.row_groups.push_back(std::move(row_group));
+    std::ranges::copy(segment.index.row_groups, std::back_inserter(result.index.row_groups));
+  }
+  // The blocks of rare kinds form a second region, so that a read of one is not scattered over the whole segment.
+  // Only kinds with few events in a row group share a block.
+  const bool has_regions = size_bytes >= kMinBytesForRegions;
+  const std::set<std::string_view> rare_kinds = find_rare_kinds(segments, size_bytes);
+  for (const bool is_rare_region : {false, true}) {
+    auto row_group = result.index.row_groups.begin();
+    for (const EncodedSegment& segment : segments) {
+      for (const auto end = row_group + std::ssize(segment.index.row_groups); row_group != end; ++row_group) {
+        for (SegmentBlock& block : row_group->blocks) {
+          const bool is_rare =
+              has_regions && (block.kinds.min != block.kinds.max || rare_kinds.contains(block.kinds.min));
+          if (is_rare == is_rare_region) block.bytes = copy_section(result.bytes, segment.bytes, block.bytes);
+        }
+      }
     }
   }
-  // The id sections come last, so that an unfiltered read is one contiguous range.
+  // The id sections come last, so that they separate no blocks.
   for (const EncodedSegment& segment : segments) {
     for (IdSection section : segment.index.id_sections) {
       section.bytes = copy_section(result.bytes, segment.bytes, section.bytes);

@@ -3,6 +3,7 @@
 #include "bench/events/event_generator.h"
 #include "core/operation_id.h"
 #include "core/units.h"
+#include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
 #include "storage/segment/segment_reader.h"
@@ -114,6 +115,38 @@ TEST(Segment, ConcatenationKeepsEventsAndIdSections) {
   ASSERT_EQ(joined.index.id_sections.size(), 2);
   EXPECT_EQ(joined.index.id_sections.back().start, middle);
   EXPECT_EQ(*make_reader(joined.bytes)(joined.index.id_sections.back().bytes), "second");
+}
+
+TEST(Segment, ALargeConcatenationServesARareKindAndAReplayWithFewRequests) {
+  constexpr int kSegmentCount = 40;
+  const std::string records = generate_records(kSegmentCount * 1000);
+  std::vector<EncodedSegment> segments;
+  segments.reserve(kSegmentCount);
+  for (int index = 0; index < kSegmentCount; ++index)
+    segments.push_back(encode_range(records, kStart + index * 5ms, kStart + (index + 1) * 5ms));
+  const EncodedSegment joined = concatenate_segments(segments);
+  const auto measure_requests = [&](const SegmentQuery& query) {
+    std::pair<size_t, size_t> count_and_bytes;
+    for (const BlockRead& read : plan_block_reads(joined.index, query)) {
+      for (const RangeGroup& group : group_nearby_ranges(read.ranges))
+        count_and_bytes = {count_and_bytes.first + 1, count_and_bytes.second + group.bytes.size_bytes};
+    }
+    return count_and_bytes;
+  };
+  const SegmentQuery rare_query{.filter = bench::make_rare_kind_filter()};
+  EXPECT_LE(measure_requests(rare_query).first, 2);
+  EXPECT_LT(measure_requests(rare_query).second, joined.bytes.size() / 8);
+  EXPECT_LE(measure_requests({}).first, 2 * plan_block_reads(joined.index, {}).size());
+  expect_query_result(joined, records, rare_query);
+  expect_query_result(concatenate_segments(std::array{joined}), records, {{kStart + 190ms}});
+}
+
+TEST(ByteRanges, NearbyOnesShareARequestInAnyOrder) {
+  std::string file(kMiB, '.');
+  file.replace(10, 6, "abcdef").replace(kMiB - 2, 2, "yz");
+  const std::vector<ByteRange> ranges = {{14, 2}, {kMiB - 2, 2}, {10, 3}, {12, 1}, {500, 0}};
+  EXPECT_EQ(group_nearby_ranges(ranges).size(), 2);
+  EXPECT_EQ(*read_byte_ranges(ranges, make_reader(file)), "efyzabcc");
 }
 
 TEST(Segment, DetectsADamagedByteAnywhere) {
