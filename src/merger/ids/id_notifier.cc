@@ -19,11 +19,13 @@ CatalogRecord copy_with_newest_extents(const CatalogRecord& record, ExtentSelect
   while (first != record.extents.begin() && first[-1].end >= record.merged_through - kNewestDuration &&
          (selection == ExtentSelection::kAll || !first[-1].file || !first[-1].is_archived()))
     --first;
-  return {record.expired_through,
-          record.merged_through,
-          {first, record.extents.end()},
-          record.lost_through,
-          record.id_slice_bits};
+  // A holder that indexes a lost extent must report the count of the record that has it.
+  return {.expired_through = record.expired_through,
+          .merged_through = record.merged_through,
+          .extents = {first, record.extents.end()},
+          .lost_through = record.lost_through,
+          .id_slice_bits = record.id_slice_bits,
+          .abandonment_count = record.abandonment_count};
 }
 
 std::vector<IdSlice> list_current_slices(const CatalogRecords& records) {

@@ -461,6 +461,7 @@ TEST_F(BufferedIdTest, ALargeSegmentIsWrittenAtOnceWithTheBufferedIds) {
   append_ids("large", 10'000);
   append_events();
   wait_until_merged();
+  simulator_.run_for(1s);
   EXPECT_EQ(list_id_holders().size(), 2);
   expect_duplicates(100ms);
   append_ids("large", 10'000);
