@@ -11,12 +11,15 @@
 #include "merger/maintenance/file_maintainer.h"
 #include "merger/maintenance/lost_segment_service.h"
 #include "merger/maintenance/metadata_archiver.h"
-#include "merger/maintenance/upload_verifier.h"
+#include "merger/maintenance/upload_copy_collector.h"
 #include "merger/merge/merge_scheduler.h"
 #include "merger/merge/segment_builder.h"
 #include "merger/merge/shard_poller.h"
 #include "merger/read/tier_read_service.h"
 #include "role/recipient_check.h"
+#include "merger/packs/pack_builder.h"
+#include "merger/packs/pack_collector.h"
+#include "merger/packs/pack_scheduler.h"
 
 namespace storylog {
 
@@ -47,17 +50,20 @@ struct Merger::Components {
 
   Session session;
   Tiers tiers;
-  ManifestWriter manifests{tiers};
   ShardPoller poller{tiers};
   SegmentBuilder builder{tiers};
-  MergeScheduler scheduler{tiers, manifests};
+  MergeScheduler scheduler{tiers};
   ScanPool scans{tiers};
   SegmentMover mover{tiers};
   MaintenancePolicy policy{tiers};
   FileMaintainer maintainer{tiers, policy, mover};
   CopyVerifier verifier{tiers};
   ArchiveHealthCheck archive_health{tiers};
-  ArchiveCollector collector{tiers};
+  PackBuilder pack_builder{tiers};
+  PackScheduler pack_scheduler{tiers};
+  PackRequester pack_requester{tiers, policy};
+  PackCollector pack_collector{tiers, pack_requester};
+  ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};
   IdSectionReader id_sections{tiers};
@@ -67,7 +73,7 @@ struct Merger::Components {
   IdMaintainer id_maintainer{tiers, id_index, id_indexer};
   OldIdFileCollector old_id_files{tiers};
   LostSegmentService lost_segments{tiers, id_sections};
-  UploadVerifier uploads{tiers};
+  UploadCopyCollector upload_copies{tiers, pack_requester};
   MetadataArchiver metadata_archiver{tiers};
   EmptyTailArchiver empty_tails{tiers, metadata_archiver};
 };

@@ -53,7 +53,7 @@ bool MergerDirectory::share_machine(const std::vector<DiskId>& disks) const {
   return first != nullptr && second != nullptr && is_same_machine(first->node, second->node);
 }
 
-bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
+std::pair<std::optional<size_t>, size_t> MergerDirectory::get_own_rank() const {
   std::optional<size_t> own_rank;
   size_t live_count = 0;
   for (const NodeStatus& merger : listing_.mergers) {
@@ -61,7 +61,20 @@ bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
     if (merger.node.disk == context_.self.disk) own_rank = live_count;
     ++live_count;
   }
+  return {own_rank, live_count};
+}
+
+bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
+  const auto [own_rank, live_count] = get_own_rank();
   return live_count > 0 && task_index % live_count == own_rank;
+}
+
+std::optional<std::pair<StoryId, StoryId>> MergerDirectory::find_own_story_range() const {
+  const auto [own_rank, live_count] = get_own_rank();
+  if (!own_rank) return std::nullopt;
+  const uint64_t share = UINT64_MAX / live_count;
+  const uint64_t last_id = *own_rank + 1 == live_count ? UINT64_MAX : share * (*own_rank + 1) - 1;
+  return std::pair(StoryId{share * *own_rank}, StoryId{last_id});
 }
 
 std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerOperation operation) const {

@@ -10,7 +10,7 @@
 
 namespace storylog {
 
-enum class MergerOperation { kBuild, kStore, kKeepUploadCopy };
+enum class MergerOperation { kBuild, kStore, kPack };
 
 // A copy of a coordinator's list of mergers and partitions. A stale copy can only duplicate or delay work.
 class MergerDirectory {
@@ -34,6 +34,8 @@ class MergerDirectory {
 
   // Divides numbered tasks evenly between the live mergers.
   bool is_assigned_to_self(size_t task_index) const;
+  // Divides the ids of all stories evenly between the live mergers. Returns this one's first and last, if it is live.
+  std::optional<std::pair<StoryId, StoryId>> find_own_story_range() const;
 
   // Returns the live mergers that are not draining, suspended or unreachable, in cyclic name order from this one on.
   std::vector<const NodeRecord*> list_available_mergers(MergerOperation operation) const;
@@ -44,6 +46,8 @@ class MergerDirectory {
   bool is_unreachable(const std::string& name) const { return unreachable_mergers_.contains(name); }
 
  private:
+  // Returns the number of live mergers that precede this one, if it is live, and that of all live ones.
+  std::pair<std::optional<size_t>, size_t> get_own_rank() const;
   void send_probe(const std::string& name);
   void stop_probing(const std::string& name);
 

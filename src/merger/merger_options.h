@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <vector>
+#include <algorithm>
 
 #include "core/settings.h"
 #include "core/units.h"
@@ -10,7 +11,7 @@ namespace storylog {
 
 struct MergerOptions {
   Duration merge_after = 5s;
-  Duration archive_after = 30s;
+  Duration archive_after = 5min;
   // Linux writes dirty pages back within 35 s by default, and XFS commits its log every 30 s.
   Duration archive_grace = 2min;
   Duration repair_after = 30s;
@@ -24,21 +25,30 @@ struct MergerOptions {
   uint64_t ids_per_second_per_slice = 25'000;
 
   uint64_t permanent_pack_bytes = 32 * kMiB;
-  // A replaced pack stays for this many grace periods, so that backups and offline reads rarely miss it.
+  // A replaced pack stays for this many grace periods, so that backups and offline reads rarely miss it. Only tests
+  // change it.
   int replaced_pack_grace_count = 30;
 
   // Of a merger's own files, whose reads cost no archive traffic.
   Duration get_local_scrub_interval() const { return scrub_interval > 0s && scrub_interval < 1h ? scrub_interval : 1h; }
 
+  // A pack also takes the merged extents that end this long after an overdue one.
+  Duration get_pack_lookahead() const { return std::max<Duration>(10min, archive_after / 4); }
+
+  // The age at which the extents in shared objects are packed.
+  Duration get_shared_extent_age() const { return std::min<Duration>(10min, archive_after); }
+
   std::vector<Setting> list_settings() {
     return {
         {"tiers.merge_after", &merge_after, "Age of its oldest event at which a range moves to the merged tier",
          "10ms..365d"},
-        {"tiers.archive_after", &archive_after, "Time in the merged tier after which a range moves to the archive",
+        {"tiers.archive_after", &archive_after, "Time in the merged tier after which a story's merged ranges are uploaded to the archive",
          "10ms..3650d"},
         {"tiers.archive_grace", &archive_grace,
-         "Time for which mergers keep a copy of an uploaded object; it must outlast the archive's unsynced writes",
+         "Time from an upload until it is verified and used; it must outlast the archive's unsynced writes",
          "100ms..365d"},
+        {"tiers.permanent_pack_bytes", &permanent_pack_bytes,
+         "Size from which a story's archive object is no longer joined with others", "1..64MiB"},
         {"tiers.repair_after", &repair_after, "Absence of a merger after which its files are copied elsewhere",
          "100ms..365d"},
         {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files",

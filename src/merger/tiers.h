@@ -16,8 +16,10 @@ struct Tiers : MergerContext {
   MirrorBarrier mirror_barrier{*this, archive};
   MergerDirectory directory{*this};
   LocalFileStore local_files{*this, directory};
-  FileReplicator replicator{*this, directory, local_files, archive};
-  UploadWaiter upload_waiter{*this, directory};
+  GraceTimer grace_timer{runtime, archive, options.archive_grace};
+  UploadConfirmer uploads{*this, archive, grace_timer};
+  FileReplicator replicator{*this, directory, local_files, archive, uploads};
+  UploadWaiter upload_waiter{*this, directory, archive};
   SegmentFetcher fetcher{*this, directory, local_files, archive};
   RunTableLoader run_tables{runtime, fetcher};
   Catalog catalog{runtime, metadata};

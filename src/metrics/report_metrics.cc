@@ -106,7 +106,7 @@ void add_report_metrics(MetricSet& metrics, const MergerStatus& status) {
                      status.unpublished_bytes);
   metrics.add_sample("storylog_merger_archive_failing", "1 while the archive cannot be used, or writes to it fail.",
                      status.archive_error.has_value());
-  metrics.add_sample("storylog_merger_upload_copies", "Copies of archive objects that are in their grace period.",
+  metrics.add_sample("storylog_merger_upload_copies", "Copies of archive objects that a release before 0.5.0 has left.",
                      status.upload_copy_count);
   constexpr std::string_view kLossName = "storylog_merger_archive_lost_ranges";
   constexpr std::string_view kLossHelp = "1 for each range of a missing or damaged archive object, or a single 0.";

@@ -59,9 +59,9 @@ struct PendingRangeOutcome {
 
 struct BuildSegmentsReply {
   std::vector<PendingRangeOutcome> outcomes;  // In request order.
-  DiskId sole_holder;  // If set, the file is an archive object that is not durable yet. See UploadWaiter.
+  DiskId uploader;  // If set, the file is an archive object that is not durable yet. See UploadWaiter.
 
-  STORYLOG_FIELDS((1, outcomes), (2, sole_holder))
+  STORYLOG_FIELDS((1, outcomes), (2, uploader))
 };
 
 // Reads the pending ranges from the keepers and stores them as one segment file.
@@ -74,15 +74,6 @@ struct BuildSegmentsRequest {
   STORYLOG_FIELDS((1, pending_ranges))
 };
 
-// The bytes of a new file from `offset` on equal `source` of a merged file.
-struct ReusedRange {
-  uint64_t offset = 0;
-  SegmentFileId source_file;
-  ByteRange source;
-
-  STORYLOG_FIELDS((1, offset), (2, source_file), (3, source))
-};
-
 // Writes the attachment. The reply to the last part confirms that the whole file is verified and fsynced.
 struct WriteFilePartRequest {
   static constexpr MethodId kMethod = 132;
@@ -92,16 +83,9 @@ struct WriteFilePartRequest {
   uint64_t offset = 0;
   bool is_last = false;
   IncarnationId incarnation;  // Of the holder. After a restart it may be on the other holder's machine.
-  // The file is an archive object. A holder that has it restarts its grace period.
-  bool is_upload_copy = false;
-  IncarnationId partner;          // With is_upload_copy: of the other holder, if there is one.
-  std::vector<DiskId> uploaders;  // With is_upload_copy: the mergers that may be uploading the object again.
-  // In offset order. The holder reads them from its own files, and the attachment has only the bytes between them.
-  std::vector<ReusedRange> reused_ranges;
-  uint64_t transfer_id = 0;  // Random. Several mergers may send the same upload copy at once.
+  uint64_t transfer_id = 0;   // Random.
 
-  STORYLOG_FIELDS((2, file), (3, offset), (4, is_last), (5, incarnation), (6, is_upload_copy), (7, partner),
-                  (8, uploaders), (9, reused_ranges), (10, transfer_id))
+  STORYLOG_FIELDS((2, file), (3, offset), (4, is_last), (5, incarnation), (10, transfer_id))
 };
 
 // The reply's attachment is the concatenation of the ranges.
@@ -136,11 +120,11 @@ struct FindMissingFilesRequest {
 
 // The lists are in request order. A file that is neither durable nor pending cannot become durable on this merger now.
 struct GetUploadStatesReply {
-  std::vector<SegmentFileId> durable_files;  // Each has a copy on another machine, or has outlasted its grace period.
+  std::vector<SegmentFileId> durable_files;  // Each has outlasted its grace period.
   std::vector<SegmentFileId> pending_files;
-  std::vector<SegmentFileId> uploading_files;  // This merger is uploading them again.
+  bool is_stalled = false;  // This merger cannot use the archive.
 
-  STORYLOG_FIELDS((1, durable_files), (2, pending_files), (3, uploading_files))
+  STORYLOG_FIELDS((1, durable_files), (2, pending_files), (4, is_stalled))
 };
 
 struct GetUploadStatesRequest {
@@ -150,23 +134,6 @@ struct GetUploadStatesRequest {
   std::vector<SegmentFileId> files;
 
   STORYLOG_FIELDS((1, files))
-};
-
-struct VerifiedUpload {
-  std::string successor_key;  // Empty for the original object.
-
-  STORYLOG_FIELDS((1, successor_key))
-};
-
-// From the other holder of an upload copy. The reply confirms that a read which started after this request arrived has
-// found the whole object and its summary intact. An error proves nothing.
-struct VerifyUploadRequest {
-  static constexpr MethodId kMethod = 129;
-  using Reply = VerifiedUpload;
-
-  SegmentFileId file;
-
-  STORYLOG_FIELDS((1, file))
 };
 
 // A notification. The sender has proof that no segment of the file is published or can ever be.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "core/units.h"
 
 namespace storylog {
 namespace {
@@ -15,16 +16,6 @@ void replace_extents(CatalogRecord& record, ExtentIterator first, ExtentIterator
   record.extents.insert(record.extents.erase(first, last), replacement);
 }
 
-bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest) {
-  const auto stored = std::ranges::find(record.extents, manifest.extent);
-  if (stored == record.extents.end()) return false;
-  const std::span<const Extent> retained =
-      find_extents_from(manifest.listed_extents, std::max(manifest.extent.start, record.expired_through));
-  record.extents.insert(record.extents.erase(stored), retained.begin(), retained.end());
-  for (const Extent& extent : retained) record_loss(record, extent);
-  return true;
-}
-
 bool is_contiguous(const CatalogRecord& record) {
   const std::span<const Extent> extents = find_extents_from(record.extents, record.expired_through);
   if (extents.empty()) return record.extents.empty() && record.expired_through == record.merged_through;
@@ -32,21 +23,12 @@ bool is_contiguous(const CatalogRecord& record) {
   return extents.back().end == record.merged_through && std::ranges::adjacent_find(extents, is_gap) == extents.end();
 }
 
-// A group also takes in extents of lower levels, which remain between manifests when pending ranges are archived out of
-// order.
-std::vector<Manifest> plan_manifests_of_level(StoryId story, const std::vector<Extent>& extents, int level) {
-  std::vector<Manifest> manifests;
-  auto run_start = extents.begin();
-  size_t level_count = 0;
-  for (auto extent = extents.begin(); extent != extents.end(); ++extent) {
-    if (extent->is_archived() && extent->level <= level) {
-      if (extent->level < level || ++level_count < kManifestFanOut) continue;
-      manifests.push_back({story, {run_start, extent + 1}});
-    }
-    run_start = extent + 1;
-    level_count = 0;
-  }
-  return manifests;
+std::span<const Extent> omit_expired_extents(std::span<const Extent> extents, const CatalogRecord& record) {
+  return {std::ranges::upper_bound(extents, record.expired_through, {}, &Extent::end), extents.end()};
+}
+
+std::pair<uint8_t, uint8_t> get_rank(const Extent& extent) {
+  return {extent.level, extent.is_permanent() ? kPermanentGeneration : extent.pack_generation};
 }
 
 }  // namespace
@@ -140,26 +122,40 @@ bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> ex
   return edit_start.has_value();
 }
 
-std::vector<Manifest> plan_manifests(StoryId story, const CatalogRecord& record) {
-  if (record.extents.size() < kManifestFanOut) return {};
-  const int max_level = std::ranges::max_element(record.extents, {}, &Extent::level)->level;
-  std::vector<Manifest> manifests;
-  for (int level = 0; level <= max_level && manifests.empty(); ++level) {
-    manifests = plan_manifests_of_level(story, record.extents, level);
-  }
-  while (manifests.size() > 1 &&
-         manifests.back().extents.back().end > get_edit_limit(record, manifests[0].extents[0].start)) {
-    manifests.pop_back();
-  }
-  return manifests;
+bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest) {
+  const auto stored = std::ranges::find(record.extents, manifest.extent);
+  if (stored == record.extents.end()) return false;
+  const std::span<const Extent> retained =
+      find_extents_from(manifest.listed_extents, std::max(manifest.extent.start, record.expired_through));
+  record.extents.insert(record.extents.erase(stored), retained.begin(), retained.end());
+  for (const Extent& extent : retained) record_loss(record, extent);
+  return true;
 }
 
-bool replace_with_manifest(CatalogRecord& record, const Manifest& manifest, const Extent& manifest_extent) {
-  const auto first =
-      std::search(record.extents.begin(), record.extents.end(), manifest.extents.begin(), manifest.extents.end());
-  if (first == record.extents.end()) return false;
-  replace_extents(record, first, first + std::ssize(manifest.extents), manifest_extent);
+bool has_pack_sources(const CatalogRecord& record, std::span<const Extent> sources) {
+  sources = omit_expired_extents(sources, record);
+  if (sources.empty()) return false;
+  const std::span<const Extent> extents = find_extents_from(record.extents, sources.front().end - 1ns);
+  return extents.size() >= sources.size() && std::ranges::equal(extents.first(sources.size()), sources);
+}
+
+bool replace_with_pack(CatalogRecord& record, std::span<const Extent> sources, const Extent& pack) {
+  if (!has_pack_sources(record, sources)) return false;
+  STORYLOG_CHECK(pack.start == sources.front().start && pack.end == sources.back().end,
+                 "the pack has another range than its sources: [{}, {})", pack.start, pack.end);
+  for (const Extent& source : sources)
+    STORYLOG_CHECK(get_rank(source) < get_rank(pack), "file={:016x} does not outrank its sources", pack.file);
+  sources = omit_expired_extents(sources, record);
+  const auto first = std::ranges::lower_bound(record.extents, sources.front().end, {}, &Extent::end);
+  record.extents.insert(record.extents.erase(first, first + std::ssize(sources)), pack);
   return true;
+}
+
+bool may_publish_pack(const CatalogRecord& record, const Extent& pack) {
+  if (pack.end <= record.expired_through) return false;
+  const std::span<const Extent> extents = find_extents_from(record.extents, pack.end - 1ns);
+  // A record that lacks the range, as that of a missing key does, proves nothing.
+  return extents.empty() || (extents.front().end == pack.end && get_rank(extents.front()) < get_rank(pack));
 }
 
 bool expire_extents(CatalogRecord& record, Timestamp timestamp) {

@@ -13,7 +13,7 @@ namespace storylog {
 constexpr size_t kMinChunkExtentCount = 128;
 // One update changes extents only within this many consecutive ones, so that their chunks fit one transaction.
 constexpr size_t kMaxEditedExtentCount = 16 * kMinChunkExtentCount;
-// This many archived extents of one level become one manifest.
+// This many permanent extents of one level become one manifest, and as many temporary packs of one generation one pack.
 constexpr size_t kManifestFanOut = 16;
 
 // Returns the suffix of contiguous `extents` that starts with the one containing `timestamp`; empty if none does.
@@ -51,10 +51,19 @@ struct LoadedManifest {
 bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents,
                                std::span<const LoadedManifest> manifests);
 
-// Returns disjoint runs of archived extents that are due to become manifests.
-std::vector<Manifest> plan_manifests(StoryId story, const CatalogRecord& record);
-// Publishes `manifest`, stored at `manifest_extent`, in place of its extents.
-bool replace_with_manifest(CatalogRecord& record, const Manifest& manifest, const Extent& manifest_extent);
+// Replaces `manifest` by its extents.
+bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest);
+
+// Returns whether the record has all `sources` that have not expired, unchanged, and at least one.
+bool has_pack_sources(const CatalogRecord& record, std::span<const Extent> sources);
+
+// Publishes `pack`, which may be a manifest, in place of its `sources`.
+bool replace_with_pack(CatalogRecord& record, std::span<const Extent> sources, const Extent& pack);
+
+// Returns whether a pack that `record` does not name may still be published. Only the fields of its key matter.
+// The answer "false" is final: a pack outranks its sources, and the rank at a timestamp falls only in an abandonment.
+// It examines the pack's end, because the earlier sources may expire before the publication.
+bool may_publish_pack(const CatalogRecord& record, const Extent& pack);
 
 // Expires published data below `timestamp`. Timestamp::max() deletes the story, which then accepts no segment.
 // A record that would lose more than kMaxEditedExtentCount extents needs several calls.

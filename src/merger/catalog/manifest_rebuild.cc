@@ -4,11 +4,31 @@
 
 #include "merger/catalog/catalog_rebuild.h"
 #include "runtime/concurrent_loop.h"
+#include "merger/files/pack_objects.h"
 
 namespace storylog {
 namespace {
 
 constexpr size_t kDirectoryConcurrency = 4;  // Leaves maintenance threads for the verification of uploads.
+
+bool may_be_listed(const Extent& extent, const Extent& manifest) {
+  return extent.file != manifest.file && extent.level < manifest.level && manifest.start <= extent.start &&
+         extent.end <= manifest.end;
+}
+
+// Blocks.
+Result<std::vector<Extent>> read_candidate_packs(ObjectStore& store, StoryId story, const Extent& manifest) {
+  const Result<std::vector<ListedPack>> packs = list_packs(store, story, manifest.start, manifest.end);
+  if (!packs) return packs.error();
+  std::vector<Extent> extents;
+  for (const ListedPack& pack : *packs) {
+    if (!may_be_listed(pack.name, manifest)) continue;
+    const Result<SegmentFileTable> table = read_pack_table(store, pack);
+    if (table) extents.push_back(table->entries.front().extent);
+    if (!table && table.error().code == ErrorCode::kUnavailable) return table.error();
+  }
+  return extents;
+}
 
 std::vector<Extent> select_extents(StoryId story, const Extent& manifest, Timestamp expired_through,
                                    std::vector<Extent> candidates) {
@@ -31,6 +51,13 @@ std::vector<Extent> select_extents(StoryId story, const Extent& manifest, Timest
 
 void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifest, Timestamp expired_through,
                               const Callback<std::vector<Extent>>& callback) {
+  if (manifest.is_pack()) {
+    return tiers.archive.run_maintenance_job<std::vector<Extent>>(
+        [=](ObjectStore& store) { return read_candidate_packs(store, story, manifest); },
+        [=](const Result<std::vector<Extent>>& packs) {
+          packs ? callback(select_extents(story, manifest, expired_through, *packs)) : callback(packs.error());
+        });
+  }
   const auto candidates = std::make_shared<std::vector<Extent>>();
   const auto read_directory = [=, &tiers](size_t directory_index, const Callback<void>& on_done) {
     const auto add_candidates = [=](const Result<std::vector<ArchivedTable>>& tables) {
@@ -38,8 +65,7 @@ void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifes
       for (const ArchivedTable& table : *tables) {
         for (const SegmentFileEntry& entry : table.entries) {
           const Extent& extent = entry.extent;
-          if (entry.story == story && extent.file != manifest.file && extent.level < manifest.level &&
-              manifest.start <= extent.start && extent.end <= manifest.end) {
+          if (entry.story == story && may_be_listed(extent, manifest)) {
             // An unreadable object must not be selected in place of an intact copy.
             if (table.read_error) return on_done(*table.read_error);
             candidates->push_back(extent);

@@ -1,77 +1,75 @@
 #include "merger/catalog/obsolete_entries.h"
 
-#include "merger/catalog/catalog_edits.h"
 #include "runtime/concurrent_loop.h"
+#include "runtime/post_result.h"
 
 namespace storylog {
 namespace {
 
-void check_entry(Tiers& tiers, const SegmentFileEntry& entry, Freshness freshness, const ObsoleteCallback& callback) {
-  tiers.catalog.read_record(entry.story, Freshness::kCached, [=, &tiers](const Result<CatalogRecordPointer>& record) {
-    if (!record) return callback(record.error());
-    if (is_expired(entry, **record)) return callback(true);
-    if (entry.extent.level > 0) return callback(false);  // Only expiry makes a manifest obsolete.
-    const auto on_listing = [=, &tiers](const Result<SegmentListing>& listing) {
-      if (!listing) return callback(listing.error());
-      const SegmentState state = classify_segment(entry, *listing->record, listing->segments);
-      // A live segment in the archive stays live until it expires, which saves a metadata read for most objects.
-      if (state == SegmentState::kLive || freshness == Freshness::kCurrent)
-        return callback(state == SegmentState::kObsolete);
-      check_entry(tiers, entry, Freshness::kCurrent, callback);
+// `extents` are those of `record`, or of one of its manifests.
+void search_entry(Tiers& tiers, const SegmentFileEntry& entry, const CatalogRecordPointer& record,
+                  std::span<const Extent> extents, const Callback<SegmentState>& callback) {
+  const Extent& extent = entry.extent;
+  const bool is_plain_segment = !extent.is_pack() && extent.level == 0;
+  extents = find_extents_from(extents, is_plain_segment ? get_lookup_timestamp(entry, *record) : extent.end - 1ns);
+  if (extents.empty()) return callback(SegmentState::kPending);
+  const Extent& found = extents.front();
+  if (found.level > extent.level) {
+    const auto on_loaded = [=, &tiers](const Result<SegmentLocator::ManifestPointer>& manifest) {
+      manifest ? search_entry(tiers, entry, record, (*manifest)->extents, callback) : callback(manifest.error());
     };
-    tiers.locator.list_segments(entry.story, get_lookup_timestamp(entry, **record), freshness, on_listing);
+    return tiers.locator.load_manifest(entry.story, found, on_loaded);
+  }
+  if (is_plain_segment) return callback(classify_segment(entry, *record, extents));
+  if (extent.is_pack() ? found.file == extent.file : found == extent) return callback(SegmentState::kLive);
+  // Only earlier releases published manifests in shared objects.
+  const bool is_pending = extent.is_pack() && may_publish_pack(*record, extent);
+  callback(is_pending ? SegmentState::kPending : SegmentState::kObsolete);
+}
+
+// Nothing but a pack replaces a pack, so any state of the record suffices for these two proofs.
+bool is_expired_or_packed(const SegmentFileEntry& entry, const CatalogRecord& record) {
+  if (is_expired(entry, record)) return true;
+  const std::span<const Extent> extents = find_extents_from(record.extents, entry.extent.end - 1ns);
+  return !entry.extent.is_pack() && !extents.empty() && extents.front().is_pack();
+}
+
+void check_entry(Tiers& tiers, const SegmentFileEntry& entry, const ObsoleteCallback& callback) {
+  tiers.catalog.read_record(entry.story, Freshness::kCurrent, [=, &tiers](const Result<CatalogRecordPointer>& record) {
+    if (!record) return callback(record.error());
+    classify_entry(tiers, entry, *record, [callback](const Result<SegmentState>& state) {
+      if (!state) return callback(state.error());
+      callback(*state == SegmentState::kObsolete);
+    });
   });
 }
 
 }  // namespace
 
-void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const ObsoleteCallback& callback) {
+void classify_entry(Tiers& tiers, const SegmentFileEntry& entry, const CatalogRecordPointer& record,
+                    const Callback<SegmentState>& callback) {
+  const Callback<SegmentState> post_state = [&tiers, callback](Result<SegmentState> state) {
+    post_result(tiers.runtime, callback, std::move(state));
+  };
+  if (is_expired(entry, *record)) return post_state(SegmentState::kObsolete);
+  search_entry(tiers, entry, record, record->extents, post_state);
+}
+
+void check_obsolete(Tiers& tiers, std::vector<SegmentFileEntry> entries, const ObsoleteCallback& callback) {
+  // Manifests come first: the expansion of a live one can publish its joined copy, which is in the same file.
+  std::ranges::stable_sort(entries, std::greater(), [](const SegmentFileEntry& entry) { return entry.extent.level; });
+  const size_t entry_count = entries.size();
   const auto are_all_obsolete = std::make_shared<Result<bool>>(true);
-  const auto check_next_entry = [=, &tiers](size_t index, const Task& on_done) {
+  auto check_next_entry = [are_all_obsolete, &tiers, entries = std::move(entries)](size_t index, const Task& on_done) {
+    if (!*are_all_obsolete || !**are_all_obsolete) return on_done();
     const CatalogRecordPointer cached = tiers.catalog.find_cached_record(entries[index].story);
-    if (!*are_all_obsolete || !**are_all_obsolete || (cached && is_expired(entries[index], *cached))) return on_done();
-    check_entry(tiers, entries[index], Freshness::kCached,
-                [are_all_obsolete, on_done](const Result<bool>& is_obsolete) {
-                  *are_all_obsolete = is_obsolete;
-                  on_done();
-                });
-  };
-  run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*are_all_obsolete); });
-}
-
-void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std::span<const Extent> extents,
-                             const ObsoleteCallback& callback) {
-  extents = find_extents_from(extents, manifest.extent.end - 1ns);
-  if (extents.empty()) return callback(false);
-  if (extents.front().level <= manifest.extent.level) return callback(extents.front() != manifest.extent);
-  const auto on_loaded = [=, &tiers](const Result<SegmentLocator::ManifestPointer>& parent) {
-    parent ? check_manifest_replaced(tiers, manifest, (*parent)->extents, callback) : callback(parent.error());
-  };
-  tiers.locator.load_manifest(manifest.story, extents.front(), on_loaded);
-}
-
-void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const Callback<bool>& callback) {
-  const auto result = std::make_shared<Result<bool>>(false);
-  const auto check_next_entry = [=, &tiers](size_t index, const Task& on_done) {
-    const SegmentFileEntry& entry = entries[index];
-    if (!result->has_value() || **result || entry.extent.level > 0) return on_done();
-    const auto on_listing = [entry, result, on_done](const Result<SegmentListing>& listing) {
-      if (listing) {
-        *result = classify_segment(entry, *listing->record, listing->segments) == SegmentState::kLive;
-      } else {
-        *result = listing.error();
-      }
+    if (cached && is_expired_or_packed(entries[index], *cached)) return on_done();
+    check_entry(tiers, entries[index], [are_all_obsolete, on_done](const Result<bool>& is_obsolete) {
+      *are_all_obsolete = is_obsolete;
       on_done();
-    };
-    tiers.catalog.read_record(entry.story, Freshness::kCurrent,
-                              [=, &tiers](const Result<CatalogRecordPointer>& record) {
-                                if (!record) return on_listing(record.error());
-                                if (is_expired(entry, **record)) return on_done();
-                                tiers.locator.list_segments(entry.story, get_lookup_timestamp(entry, **record),
-                                                            Freshness::kCached, on_listing);
-                              });
+    });
   };
-  run_concurrent_loop(tiers.runtime, entries.size(), 1, check_next_entry, [=] { callback(*result); });
+  run_concurrent_loop(tiers.runtime, entry_count, 1, std::move(check_next_entry), [=] { callback(*are_all_obsolete); });
 }
 
 }  // namespace storylog

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <span>
 #include <vector>
 
+#include "merger/catalog/catalog_edits.h"
 #include "merger/tiers.h"
-#include "storage/segment/segment_file.h"
 
 namespace storylog {
 
@@ -16,15 +15,12 @@ inline bool is_expired(const SegmentFileEntry& entry, const CatalogRecord& recor
   return entry.extent.end <= record.expired_through;
 }
 
-// Yields true if the catalog proves each of the archived `entries` obsolete. It may miss an expiry that is not in the
-// cached records.
-void check_obsolete(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const ObsoleteCallback& callback);
+// Yields the state of `entry` in `record` and in its manifests. Of a pack, only the fields of its key matter.
+// kObsolete is proof only if `record` was current at some time after the entry's file was written.
+void classify_entry(Tiers& tiers, const SegmentFileEntry& entry, const CatalogRecordPointer& record,
+                    const Callback<SegmentState>& callback);
 
-// Yields true if `extents`, those of the story's current record, prove that it no longer refers to `manifest`.
-void check_manifest_replaced(Tiers& tiers, const SegmentFileEntry& manifest, std::span<const Extent> extents,
-                             const ObsoleteCallback& callback);
-
-// Yields whether the current catalog refers to any of the segments among `entries`.
-void check_published(Tiers& tiers, const std::vector<SegmentFileEntry>& entries, const Callback<bool>& callback);
+// Yields true if the current catalog proves each of `entries` obsolete.
+void check_obsolete(Tiers& tiers, std::vector<SegmentFileEntry> entries, const ObsoleteCallback& callback);
 
 }  // namespace storylog

@@ -6,17 +6,12 @@ namespace storylog {
 namespace {
 
 constexpr size_t kReadThreadCount = 16;
-constexpr size_t kWriteThreadCount = 4;
-constexpr size_t kMaintenanceThreadCount = 6;
+constexpr size_t kWriteThreadCount = 16;
+constexpr size_t kMaintenanceThreadCount = 16;
 constexpr size_t kCachedEntryCount = 250'000;
 // A failed upload is retried sooner than this, unless nothing is left to upload.
 constexpr Duration kUploadErrorLifetime = 10s;
 constexpr Duration kFailureLogInterval = 10s;
-
-Result<void> upload_file(ObjectStore& store, const EncodedFile& file) {
-  const Result<void> stored = store.put_object(make_archive_key(file.table.file), file.bytes.view());
-  return stored ? write_file_summary(store, file.table, file.bytes.view()) : stored;
-}
 
 }  // namespace
 
@@ -44,32 +39,21 @@ void Archive::handle_failure(const Error& error) {
   STORYLOG_LOG(kWarning, "an archive request failed: {}", error.message);
 }
 
-template <typename T, typename Job>
-void Archive::run_upload(Job job, const Callback<T>& callback) {
+void Archive::upload_file(std::function<EncodedUpload()> encode, const Callback<UploadDigest>& callback) {
+  auto job = [this, encode = std::move(encode)]() -> Result<UploadDigest> {
+    const EncodedUpload upload = encode();
+    if (auto written = write_upload(*store_, upload); !written) return written.error();
+    return compute_upload_digest(upload);
+  };
   if (!find_problem()) upload_error_.reset();
   ++running_upload_count_;
-  run_job<T>(*write_pool_, std::move(job), [this, callback](Result<T> result) {
+  run_job<UploadDigest>(*write_pool_, std::move(job), [this, callback](Result<UploadDigest> result) {
     --running_upload_count_;
     last_upload_time_ = runtime_.get_monotonic_time();
     upload_error_.reset();
     if (!result) upload_error_ = make_error(ErrorCode::kUnavailable, "writes fail: {}", result.error().message);
     callback(std::move(result));
   });
-}
-
-void Archive::store_file(SegmentFileDraft draft, const Callback<EncodedFile>& callback) {
-  assign_location(draft.table, SegmentFileId{runtime_.generate_random()}, {});
-  auto job = [this, draft = std::move(draft)]() mutable -> Result<EncodedFile> {
-    const SharedBytes bytes(std::move(draft.content) + encode_file_trailer(draft.table));
-    EncodedFile file{std::move(draft.table), bytes};
-    if (auto uploaded = upload_file(*store_, file); !uploaded) return uploaded.error();
-    return file;
-  };
-  run_upload(std::move(job), callback);
-}
-
-void Archive::restore_file(const EncodedFile& file, const Callback<void>& callback) {
-  run_upload([this, file] { return upload_file(*store_, file); }, callback);
 }
 
 void Archive::read_ranges(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback) {

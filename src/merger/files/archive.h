@@ -9,14 +9,9 @@
 #include "merger/files/archive_marker.h"
 #include "merger/files/file_summary.h"
 #include "runtime/post_result.h"
+#include "merger/files/pack_objects.h"
 
 namespace storylog {
-
-// A segment file with its id and holders.
-struct EncodedFile {
-  SegmentFileTable table;
-  SharedBytes bytes;  // The content and the trailer.
-};
 
 // Asynchronous access to the segment files in the archive.
 class Archive {
@@ -32,10 +27,10 @@ class Archive {
   // Returns why a configured archive is not in use, or why its latest upload failed.
   std::optional<Error> find_problem() const;
 
-  // Both upload a file and its summary. They are durable only after a grace period, so everything that is to be
-  // published goes through FileReplicator.
-  void store_file(SegmentFileDraft draft, const Callback<EncodedFile>& callback);
-  void restore_file(const EncodedFile& file, const Callback<void>& callback);
+  // Runs `encode` on a worker, and uploads its result. That is durable only after a grace period, so everything that is
+  // to be published goes through UploadConfirmer.
+  void upload_file(std::function<EncodedUpload()> encode, const Callback<UploadDigest>& callback);
+
   // Yields the concatenation of `ranges` of the extent's file. A missing or truncated object is kDataLoss.
   void read_ranges(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
   void read_summary(const Extent& extent, const Callback<FileSummary>& callback);
@@ -60,8 +55,6 @@ class Archive {
       callback(std::move(result));
     });
   }
-  template <typename T, typename Job>
-  void run_upload(Job job, const Callback<T>& callback);
   void handle_failure(const Error& error);
 
   Runtime& runtime_;

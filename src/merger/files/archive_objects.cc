@@ -78,14 +78,6 @@ Result<std::vector<ArchiveObject>> add_missing_redirects(ObjectStore& store, con
   return objects;
 }
 
-// A damaged successor would hide an intact one from readers. Returns kDataLoss only once it is deleted.
-Result<SegmentFileDraft> verify_or_delete_successor(ObjectStore& store, const ArchiveObject& successor) {
-  Result<SegmentFileDraft> file = read_verified_object(store, successor);
-  if (file || file.error().code != ErrorCode::kDataLoss) return file;
-  const Result<void> deleted = store.delete_object(successor.key);
-  return deleted ? file.error() : Error{ErrorCode::kUnavailable, deleted.error().message};
-}
-
 // Defines when an archived file is lost, for readers and all verifiers. The file's object is the original, or if that
 // is missing, the oldest successor with an intact table that has `ranges`. The file is lost (kDataLoss) if it has no
 // such object, or if `read_object` finds that object damaged. Any other error proves nothing, and kNotFound is never
@@ -221,53 +213,6 @@ Result<SegmentFileDraft> read_verified_object(ObjectStore& store, const ArchiveO
 Result<void> probe_object(ObjectStore& store, const ArchiveObject& object) {
   const Result<std::string> last_byte = store.read_object(object.key, std::max<uint64_t>(object.size_bytes, 1) - 1, 1);
   return last_byte ? Result<void>() : last_byte.error();
-}
-
-Result<ArchiveObject> rewrite_archive_object(ObjectStore& store, const ArchiveObject& object,
-                                             const std::vector<SegmentFileEntry>& kept_entries, uint64_t upload_id) {
-  const Result<SegmentFileDraft> source = read_verified_object(store, object);
-  if (!source) return source.error();
-  // Otherwise the new object would have the key that finish_rewrite deletes.
-  STORYLOG_CHECK(kept_entries.size() < source->table.entries.size(), "key={} would keep every entry", object.key);
-
-  STORYLOG_CHECK(!kept_entries.empty(), "key={} would keep no entry", object.key);
-  SegmentFileDraft draft{.table = source->table};
-  draft.table.entries = kept_entries;
-  for (const SegmentFileEntry& entry : kept_entries) {
-    draft.content.append(source->content, *find_packed_offset(source->table.entries, entry.extent.bytes),
-                         entry.extent.bytes.size_bytes);
-  }
-  draft.finish_content();
-  draft.content += encode_file_trailer(draft.table);
-
-  const std::string prefix = make_rewritten_prefix(object.file);
-  const std::string redirect_key = make_redirect(object.file).key;
-  if (const Result<std::string> present = store.read_object(redirect_key, 0, prefix.size());
-      !present || *present != prefix) {
-    if (!present && present.error().code == ErrorCode::kUnavailable) return present.error();
-    if (auto stored = store.put_object(redirect_key, prefix); !stored) return stored.error();
-  }
-
-  const Result<std::vector<ArchiveObject>> siblings = list_rewritten_objects(store, object.file);
-  if (!siblings) return siblings.error();
-  std::optional<ArchiveObject> successor;
-  for (const ArchiveObject& sibling : *siblings) {
-    if (sibling.key == object.key) continue;
-    const Result<SegmentFileDraft> file = verify_or_delete_successor(store, sibling);
-    if (!file && file.error().code != ErrorCode::kNotFound && file.error().code != ErrorCode::kDataLoss)
-      return file.error();
-    if (file && file->content + encode_file_trailer(file->table) == draft.content) successor = sibling;
-  }
-  if (successor) return *successor;
-  const std::string key = fmt::format("{}{:016x}-{}", prefix, upload_id, format_segment_file_name(object.file));
-  if (auto stored = store.put_object(key, draft.content); !stored) return stored.error();
-  return ArchiveObject{object.file, key, draft.content.size()};
-}
-
-Result<void> finish_rewrite(ObjectStore& store, const ArchiveObject& object, const ArchiveObject& successor) {
-  if (auto verified = verify_or_delete_successor(store, successor); !verified) return verified.error();
-  if (auto present = probe_object(store, make_redirect(object.file)); !present) return present;
-  return store.delete_object(object.key);
 }
 
 }  // namespace storylog

@@ -1,10 +1,8 @@
 // The objects that hold an archived segment file. All functions block.
 //
-// A file starts as one object. To remove expired entries, it is rewritten under another key, with the remaining entries
-// packed in their order. Their extents keep the original offsets, so neither the catalog nor a manifest changes.
-// The older object stays until the new one has outlasted its grace period. Each upload of a rewritten object has its
-// own key, so a key that is intact at both ends of the period is the same upload.
-// Mergers that race or crash may leave several objects of one file; each of them has every entry that has not expired.
+// A pack is one object. So is a shared file, unless a release before 0.5.0 has rewritten it under another key, without
+// its expired entries and with the others concatenated in their order. Their extents keep the original offsets.
+// A rewritten file may have several objects; each of them has every entry that has not expired.
 // A restored backup may also have the successor of an abandoned history, which lacks the entries that expired there.
 #pragma once
 
@@ -70,12 +68,5 @@ Result<SegmentFileTable> read_object_table(ObjectStore& store, const ArchiveObje
 Result<SegmentFileDraft> read_verified_object(ObjectStore& store, const ArchiveObject& object);
 // Reads only its last byte.
 Result<void> probe_object(ObjectStore& store, const ArchiveObject& object);
-
-// Writes a successor of `object` with only `kept_entries`, which must be some but not all of its entries, in their
-// order. `upload_id` is random, and names it. Returns an existing successor instead if that has the same content.
-Result<ArchiveObject> rewrite_archive_object(ObjectStore& store, const ArchiveObject& object,
-                                             const std::vector<SegmentFileEntry>& kept_entries, uint64_t upload_id);
-// Deletes `object` if `successor` and its redirect are intact. Call it one grace period after the rewrite.
-Result<void> finish_rewrite(ObjectStore& store, const ArchiveObject& object, const ArchiveObject& successor);
 
 }  // namespace storylog

@@ -2,7 +2,6 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "merger/files/reused_ranges.h"
 #include "metadata/machine.h"
 #include "storage/segment/sealed_record.h"
 
@@ -18,8 +17,6 @@ constexpr size_t kCacheEntryOverheadBytes = 200;
 constexpr Duration kTableRetryDelay = 5s;
 constexpr Duration kTransferTimeout = 1min;
 constexpr uint64_t kLowSpaceReserveMultiple = 4;
-// Upload copies may use the rest of the reserve, because archiving is what frees a full disk.
-constexpr uint64_t kMaxUploadReserveBytes = 64 * kMiB;
 
 PartialFile get_partial_file(const WriteFilePartRequest& request) { return {request.file, request.transfer_id}; }
 
@@ -46,12 +43,17 @@ LocalFileStore::LocalFileStore(const MergerContext& context, const MergerDirecto
       verification_pool_(context.runtime.create_worker_pool("segment-verify", kDiskThreadCount)),
       listing_pool_(context.runtime.create_worker_pool("segment-list", 1)) {
   const Result<std::vector<SegmentFileId>> files = directory_.recover_files();
-  const Result<std::vector<SegmentFileId>> uploads = files ? upload_directory_.recover_files() : files;
+  Result<std::vector<SegmentFileId>> uploads = files ? upload_directory_.list_stored_files() : files;
+  if (uploads) {
+    uploads = upload_directory_.recover_files();
+  } else if (files && uploads.error().code == ErrorCode::kNotFound) {
+    uploads = std::vector<SegmentFileId>();
+  }
   if (!uploads) {
     context.runtime.terminate_process(uploads.error());
     return;
   }
-  for (const SegmentFileId file : *uploads) upload_copies_[file].grace_start = context.get_monotonic_time();
+  upload_copies_.insert(uploads->begin(), uploads->end());
   for (const SegmentFileId file : *files) finish_table_load(file, directory_.load_table(file));
   register_handlers();
 }
@@ -110,15 +112,13 @@ void LocalFileStore::read_small_file(const SegmentFileTable& table, const std::v
 
 void LocalFileStore::read_from_disk(SegmentFileId file, std::vector<ByteRange> ranges,
                                     const Callback<std::string>& callback) {
-  UploadCopy* copy = find_upload_copy(file);
-  if (copy != nullptr) copy->is_suspect = true;
   const MonotonicTime now = context_.get_monotonic_time();
   if (read_start_times_.size() > kMaxPendingReadCount && now - *read_start_times_.begin() > kMaxReadDelay) {
     return post_result(context_.runtime, callback,
                        make_error(ErrorCode::kOverloaded, "the disk of {} has {} pending reads", context_.self.name,
                                   read_start_times_.size()));
   }
-  const SegmentDirectory& directory = get_directory(copy != nullptr);
+  const SegmentDirectory& directory = upload_copies_.contains(file) ? upload_directory_ : directory_;
   read_pool_->compute_result(
       [&directory, file, ranges = std::move(ranges)] { return directory.read_ranges(file, ranges); },
       [this, callback, start_time = read_start_times_.insert(now)](Result<std::string> bytes) {
@@ -142,23 +142,15 @@ void LocalFileStore::remove_file(SegmentFileId file) {
   write_pool_->submit_job([this, file] { directory_.remove_file(file); }, [] {});
 }
 
-UploadCopy* LocalFileStore::find_upload_copy(SegmentFileId file) {
-  const auto entry = upload_copies_.find(file);
-  return entry == upload_copies_.end() ? nullptr : &entry->second;
-}
-
-void LocalFileStore::get_upload_size(SegmentFileId file, const Callback<uint64_t>& callback) {
-  read_pool_->compute_result([this, file] { return upload_directory_.get_file_size(file); }, callback);
-}
-
-void LocalFileStore::read_upload_copy(SegmentFileId file, const Callback<EncodedFile>& callback) {
-  const auto read_copy = [this, file]() -> Result<EncodedFile> {
-    Result<SegmentFileTable> table = upload_directory_.verify_file(file);
-    Result<std::string> bytes = table ? upload_directory_.read_whole_file(file) : table.error();
-    if (!bytes) return bytes.error();
-    return EncodedFile{std::move(*table), SharedBytes(std::move(*bytes))};
+void LocalFileStore::load_upload_table(SegmentFileId file,
+                                       const Callback<std::pair<SegmentFileTable, uint64_t>>& callback) {
+  const auto load_table = [this, file]() -> Result<std::pair<SegmentFileTable, uint64_t>> {
+    Result<SegmentFileTable> table = upload_directory_.load_table(file);
+    const Result<uint64_t> size_bytes = table ? upload_directory_.get_file_size(file) : table.error();
+    if (!size_bytes) return size_bytes.error();
+    return std::pair(std::move(*table), *size_bytes);
   };
-  read_pool_->compute_result(read_copy, callback);
+  read_pool_->compute_result(load_table, callback);
 }
 
 void LocalFileStore::remove_upload_copy(SegmentFileId file) {
@@ -222,17 +214,9 @@ bool LocalFileStore::is_receiving_file(SegmentFileId file) const {
 Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uint64_t size_bytes) {
   if (request.incarnation != context_.self.incarnation)
     return make_error(ErrorCode::kUnavailable, "{} has restarted since it was chosen as a holder", context_.self.name);
-  // The last merger must be able to archive its files while it drains.
-  if (mergers_.is_leaving() && (!request.is_upload_copy || files_.empty()))
+  if (mergers_.is_leaving())
     return make_error(ErrorCode::kUnavailable, "{} is draining or was removed", context_.self.name);
-  if (UploadCopy* copy = find_upload_copy(request.file)) {
-    if (!copy->is_verified) return Error{ErrorCode::kUnavailable, "its present copy is not verified yet"};
-    restart_grace_period(*copy, request);
-    return {};
-  }
-  const uint64_t reserve_bytes = context_.options.disk_reserve_bytes;
-  if (available_bytes_ <
-      size_bytes + (request.is_upload_copy ? std::min(reserve_bytes, kMaxUploadReserveBytes) : reserve_bytes)) {
+  if (available_bytes_ < size_bytes + context_.options.disk_reserve_bytes) {
     STORYLOG_COVER("merger.disk_full");
     return make_error(ErrorCode::kOverloaded, "the disk of {} is full: available_bytes={}, node.disk_reserve_bytes={}",
                       context_.self.name, available_bytes_, context_.options.disk_reserve_bytes);
@@ -242,44 +226,23 @@ Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uin
   return {};
 }
 
-Result<void> LocalFileStore::store_part(const WriteFilePartRequest& request, std::string_view attachment) const {
-  const SegmentDirectory& directory = get_directory(request.is_upload_copy);
-  const PartialFile partial = get_partial_file(request);
-  Result<void> written;
-  if (request.reused_ranges.empty()) {
-    written = directory.write_part(partial, request.offset, attachment);
-  } else {
-    STORYLOG_COVER("merger.ranges_reused");
-    const Result<std::string> part = assemble_file_part(request, attachment, directory_);
-    written = part ? directory.write_part(partial, request.offset, *part) : part.error();
-  }
-  // After a failure of its reused ranges, the transfer starts again.
-  if (!written && request.is_upload_copy) directory.remove_parts(partial);
-  return written;
-}
-
 void LocalFileStore::write_part(const WriteFilePartRequest& request, const SharedBytes& attachment,
                                 const Callback<void>& callback) {
-  uint64_t size_bytes = attachment.size();
-  for (const ReusedRange& range : request.reused_ranges)
-    size_bytes += std::min<uint64_t>(range.source.size_bytes, kMaxFileTransferBytes);
-  const Result<void> admitted = admit_part(request, size_bytes);
+  if (const Result<void> admitted = admit_part(request, attachment.size()); !admitted)
+    return post_result(context_.runtime, callback, admitted);
   const PartialFile partial = get_partial_file(request);
-  const bool has_copy = upload_copies_.contains(request.file);
-  if (has_copy && last_part_times_.erase(partial) > 0)
-    write_pool_->submit_job([this, partial] { upload_directory_.remove_parts(partial); }, [] {});
-  if (!admitted || has_copy) return post_result(context_.runtime, callback, admitted);
+  const auto store_part = [=, this] { return directory_.write_part(partial, request.offset, attachment.view()); };
   const auto finish_write = [this, callback, start_time = write_start_times_.insert(context_.get_monotonic_time())](
                                 const Result<void>& result) {
     write_start_times_.erase(start_time);
     callback(result);
   };
   if (!request.is_last)
-    return write_pool_->compute_result([=, this] { return store_part(request, attachment.view()); }, finish_write);
+    return write_pool_->compute_result(store_part, finish_write);
   STORYLOG_COVER("merger.copy_received");
   const auto store_and_commit = [=, this] {
-    const Result<void> written = store_part(request, attachment.view());
-    return written ? commit_file(request) : written.error();
+    const Result<void> written = store_part();
+    return written ? directory_.commit_file(partial) : written.error();
   };
   write_pool_->compute_result(store_and_commit, [=, this](Result<SegmentFileTable> table) {
     if (!table) return finish_write(table.error());
@@ -288,33 +251,12 @@ void LocalFileStore::write_part(const WriteFilePartRequest& request, const Share
   });
 }
 
-void LocalFileStore::restart_grace_period(UploadCopy& copy, const WriteFilePartRequest& request) const {
-  copy.grace_start = context_.get_monotonic_time();
-  copy.partner = request.partner;
-  for (const DiskId uploader : request.uploaders) copy.uploaders[uploader] = copy.grace_start;
-}
-
-Result<SegmentFileTable> LocalFileStore::commit_file(const WriteFilePartRequest& request) const {
-  const SegmentDirectory& directory = get_directory(request.is_upload_copy);
-  const PartialFile partial = get_partial_file(request);
-  Result<SegmentFileTable> table = directory.commit_file(partial);
-  // Only a fault makes a merger read an upload copy, which would displace the merged files from the page cache.
-  if (request.is_upload_copy) table ? directory.evict_cached_pages(request.file) : directory.remove_parts(partial);
-  return table;
-}
-
 void LocalFileStore::add_committed_file(const WriteFilePartRequest& request, SegmentFileTable table,
                                         std::string_view attachment) {
   STORYLOG_COVER("merger.copy_synced");
   last_part_times_.erase(get_partial_file(request));
-  if (request.is_upload_copy) {
-    UploadCopy& copy = upload_copies_[request.file];
-    copy.checked_at = context_.get_monotonic_time();
-    copy.is_verified = true;
-    return restart_grace_period(copy, request);
-  }
   const uint64_t size_bytes = table.content_size_bytes;
-  if (request.offset == 0 && request.reused_ranges.empty() && size_bytes <= kMaxWholeFileBytes)
+  if (request.offset == 0 && size_bytes <= kMaxWholeFileBytes)
     small_files_.insert(request.file, std::string(attachment.substr(0, size_bytes)),
                         size_bytes + kCacheEntryOverheadBytes);
   add_file(std::move(table));
@@ -345,10 +287,7 @@ void LocalFileStore::poll_disk() {
   for (const PartialFile file : abandoned_files) last_part_times_.erase(file);
   write_pool_->compute_result(
       [this, abandoned_files] {
-        for (const PartialFile file : abandoned_files) {
-          directory_.remove_parts(file);
-          upload_directory_.remove_parts(file);
-        }
+        for (const PartialFile file : abandoned_files) directory_.remove_parts(file);
         return directory_.get_disk_space();
       },
       [this](const Result<DiskSpace>& space) {

@@ -24,30 +24,13 @@ struct LocalFile {
   bool is_degraded = false;        // This copy or the other one is damaged or missing.
   bool has_deleted_story = false;  // Its bytes stay in the content until the file is rewritten.
   bool was_move_attempted = false;
+  bool is_overdue = false;     // Its stories' owners are packing it, which this merger's cached records do not show.
+  bool is_review_due = false;  // The owners say that they have packed all of it.
   bool is_verified = false;  // This process has verified the checksum of its content.
   MonotonicTime opened_at;
-  std::optional<MonotonicTime> archiving_started_at;  // Set if the target of its latest move is the archive.
   MonotonicTime scrubbed_at;
   MonotonicTime reviewed_at;  // When the entries were last compared with the catalog.
   MonotonicTime retry_at;     // Maintenance leaves the file alone until then.
-};
-
-// The bytes of an archive object that is in its grace period. The catalog does not name it. See UploadVerifier.
-struct UploadCopy {
-  MonotonicTime grace_start;  // No earlier than the last upload that this merger knows of.
-  MonotonicTime checked_at;
-  bool is_suspect = false;   // A reader has found the object missing or damaged.
-  bool is_verified = false;  // This process has checked its checksum.
-  // Of the other holder. While that process runs, it has the copy or has found the object intact after its period.
-  IncarnationId partner;
-  int failure_count = 0;  // Of consecutive checks.
-  // The mergers that may be uploading the object again, each with the time of its latest announcement.
-  std::map<DiskId, MonotonicTime> uploaders;
-  std::string successor_key;      // Of the rewritten object to which the period applies, if the original is gone.
-  bool is_blocked = false;        // The object must be uploaded again, but no other machine has taken a copy.
-  bool may_be_published = false;  // So no keeper may have its events.
-  // When to read the catalog, if `may_be_published` is only an assumption.
-  MonotonicTime publication_check_time = MonotonicTime::max();
 };
 
 // Keeps this merger's copies of segment files, and serves other mergers' requests for them.
@@ -75,12 +58,10 @@ class LocalFileStore {
   void list_stored_files(const Callback<std::vector<SegmentFileId>>& callback);
   void remove_file(SegmentFileId file);
 
-  // read_ranges serves these too. Both callbacks get kDataLoss if the copy is missing, the second also if it is
-  // damaged.
-  const std::map<SegmentFileId, UploadCopy>& get_upload_copies() const { return upload_copies_; }
-  UploadCopy* find_upload_copy(SegmentFileId file);
-  void get_upload_size(SegmentFileId file, const Callback<uint64_t>& callback);
-  void read_upload_copy(SegmentFileId file, const Callback<EncodedFile>& callback);
+  // The copies of archive objects that a release before 0.5.0 has left. read_ranges serves these too.
+  const std::set<SegmentFileId>& get_upload_copies() const { return upload_copies_; }
+  // Yields the table and the size of the copy, or kDataLoss if the table is damaged.
+  void load_upload_table(SegmentFileId file, const Callback<std::pair<SegmentFileTable, uint64_t>>& callback);
   void remove_upload_copy(SegmentFileId file);
 
  private:
@@ -91,12 +72,6 @@ class LocalFileStore {
   Result<void> validate_disk(DiskId disk) const;
   bool is_receiving_file(SegmentFileId file) const;
   Result<void> admit_part(const WriteFilePartRequest& request, uint64_t size_bytes);
-  Result<void> store_part(const WriteFilePartRequest& request, std::string_view attachment) const;  // Blocks.
-  const SegmentDirectory& get_directory(bool is_upload_copy) const {
-    return is_upload_copy ? upload_directory_ : directory_;
-  }
-  void restart_grace_period(UploadCopy& copy, const WriteFilePartRequest& request) const;
-  Result<SegmentFileTable> commit_file(const WriteFilePartRequest& request) const;  // Blocks.
   void add_committed_file(const WriteFilePartRequest& request, SegmentFileTable table, std::string_view attachment);
   void read_small_file(const SegmentFileTable& table, const std::vector<ByteRange>& ranges,
                        const Callback<std::string>& callback);
@@ -108,7 +83,7 @@ class LocalFileStore {
   const MergerDirectory& mergers_;
   const SegmentDirectory directory_;
   const SegmentDirectory upload_directory_;
-  std::map<SegmentFileId, UploadCopy> upload_copies_;
+  std::set<SegmentFileId> upload_copies_;
   std::map<SegmentFileId, LocalFile> files_;
   std::set<SegmentFileId> unreadable_files_;  // An I/O error prevents loading their tables.
   std::map<PartialFile, MonotonicTime> last_part_times_;

@@ -4,6 +4,8 @@
 #include "core/units.h"
 #include "merger/files/file_summary.h"
 #include "storage/segment/segment_writer.h"
+#include "core/hash.h"
+#include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
@@ -51,6 +53,23 @@ EncodedUpload encode_upload(SegmentFileDraft draft) {
 Result<void> write_upload(ObjectStore& store, const EncodedUpload& upload) {
   const Result<void> stored = store.put_object(make_archive_key(upload.get_first_extent()), upload.bytes);
   return stored ? store.put_object(make_summary_key(upload.get_first_extent()), upload.summary_bytes) : stored;
+}
+
+UploadDigest compute_upload_digest(const EncodedUpload& upload) {
+  const Extent& extent = upload.get_first_extent();
+  return {upload.table,
+          {{{make_archive_key(extent), upload.bytes.size()}, compute_hash64(upload.bytes)},
+           {{make_summary_key(extent), upload.summary_bytes.size()}, compute_hash64(upload.summary_bytes)}}};
+}
+
+Result<void> verify_upload(ObjectStore& store, std::span<const UploadDigest::Object> objects) {
+  for (const auto& [object, hash] : objects) {
+    if (auto evicted = store.evict_cached_object(object.key); !evicted) return evicted;
+    const Result<std::string> bytes = store.read_object(object.key, 0, object.size_bytes);
+    if (!bytes && bytes.error().code == ErrorCode::kNotFound) return Error{ErrorCode::kDataLoss, bytes.error().message};
+    if (auto valid = bytes ? verify_checksum(object.key, *bytes, hash) : bytes.error(); !valid) return valid;
+  }
+  return {};
 }
 
 const ObjectInfo* ListedPack::find_object(std::string_view suffix) const {

@@ -31,6 +31,22 @@ EncodedUpload encode_upload(SegmentFileDraft draft);
 // Puts the file and then its summary. Both are durable only after a grace period.
 Result<void> write_upload(ObjectStore& store, const EncodedUpload& upload);
 
+// What identifies the bytes of an EncodedUpload.
+struct UploadDigest {
+  struct Object {
+    ObjectInfo info;
+    uint64_t hash = 0;
+  };
+
+  SegmentFileTable table;
+  std::vector<Object> objects;
+};
+
+UploadDigest compute_upload_digest(const EncodedUpload& upload);
+
+// Reads the objects whole, bypassing the page cache. Returns kDataLoss if one is missing or has other bytes.
+Result<void> verify_upload(ObjectStore& store, std::span<const UploadDigest::Object> objects);
+
 struct ListedPack {
   Extent name;                      // See parse_pack_key. The table has the whole extent.
   std::vector<ObjectInfo> objects;  // Its listed ones, with any suffix.

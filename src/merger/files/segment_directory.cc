@@ -98,15 +98,6 @@ Result<uint64_t> SegmentDirectory::get_file_size(SegmentFileId file) const {
   return handle ? (*handle)->get_size() : handle.error();
 }
 
-Result<std::string> SegmentDirectory::read_whole_file(SegmentFileId file) const {
-  const Result<uint64_t> size_bytes = get_file_size(file);
-  return size_bytes ? read_ranges(file, {{0, *size_bytes}}) : size_bytes.error();
-}
-
-void SegmentDirectory::evict_cached_pages(SegmentFileId file) const {
-  if (const Result<std::shared_ptr<File>> handle = open_file(file)) std::ignore = (*handle)->evict_cached_pages();
-}
-
 std::string SegmentDirectory::get_file_path(SegmentFileId file) const {
   return fmt::format("{}/{}", path_, format_segment_file_name(file));
 }

@@ -38,12 +38,10 @@ class SegmentDirectory {
   Result<std::string> read_ranges(SegmentFileId file, const std::vector<ByteRange>& ranges) const;
   Result<SegmentFileTable> verify_file(SegmentFileId file) const;
 
-  // Both return kDataLoss for a missing file.
+  // Returns kDataLoss for a missing file.
   Result<uint64_t> get_file_size(SegmentFileId file) const;
-  Result<std::string> read_whole_file(SegmentFileId file) const;
 
   // Both log a failure and leave the file to the next recovery.
-  void evict_cached_pages(SegmentFileId file) const;
   void remove_file(SegmentFileId file) const { remove_path(get_file_path(file)); }
   void remove_parts(PartialFile partial) const { remove_path(get_temporary_path(partial)); }
 

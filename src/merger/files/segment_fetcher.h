@@ -16,8 +16,8 @@ namespace storylog {
 // Decoding a few kilobytes, or only verifying checksums, is not worth a job for a worker.
 enum class DecodeThread { kWorker, kEventLoop };
 
-// Reads parts of a segment from whichever copy is intact: this merger's, another merger's, or the archive's. If an
-// archive object is missing or damaged, it asks every merger for an upload copy.
+// Reads parts of a segment from whichever copy is intact: this merger's, another merger's, or the archive's. If a
+// shared object is missing or damaged, it asks every merger for an upload copy that an earlier release may have left.
 class SegmentFetcher {
  public:
   SegmentFetcher(const MergerContext& context, MergerDirectory& directory, LocalFileStore& local_files,

@@ -4,32 +4,34 @@
 
 #include "merger/merger_directory.h"
 #include "schema/catalog.h"
+#include "merger/files/archive.h"
 
 namespace storylog {
 
-// Delays the publication of archive objects that have a single upload copy. One machine may hold both that copy and
-// the archive's unsynced writes, so the object's source must remain until the copy's holder has found the object intact
-// after its grace period, or has made a second copy. Nothing here is stored: after a restart, the work is repeated.
+// Delays the publication of archive objects until the UploadConfirmer of their uploader has found them durable. Their
+// sources must remain until then. Nothing here is stored: after a restart, the work is repeated.
 class UploadWaiter {
  public:
-  UploadWaiter(const MergerContext& context, const MergerDirectory& directory);
+  UploadWaiter(const MergerContext& context, const MergerDirectory& directory, const Archive& archive);
 
-  // Succeeds once `file` may be published, which needs no wait if `sole_holder` is zero. Fails if the holder has
-  // lost its copy or does not answer.
-  void wait_until_durable(SegmentFileId file, DiskId sole_holder, const Callback<void>& callback);
+  // Succeeds once `file` may be published. Fails if the archive has lost it, or if `uploader` has restarted, does not
+  // answer, or lacks the archive while this merger has it.
+  void wait_until_durable(SegmentFileId file, DiskId uploader, const Callback<void>& callback);
 
  private:
-  struct Holder {
+  struct Uploader {
     std::map<SegmentFileId, Callback<void>> callbacks;
     bool is_polling = false;
-    int failure_count = 0;  // Of consecutive polls.
+    int failure_count = 0;                                // Of consecutive polls.
+    MonotonicTime stalled_since = MonotonicTime::max();  // It has lacked the archive since then, unlike this merger.
   };
 
-  void poll_holder(DiskId disk, Holder& holder);
+  void poll_uploader(DiskId disk, Uploader& uploader);
 
   const MergerContext& context_;
   const MergerDirectory& directory_;
-  std::map<DiskId, Holder> holders_;
+  const Archive& archive_;
+  std::map<DiskId, Uploader> uploaders_;
   PeriodicTimer timer_;
 };
 

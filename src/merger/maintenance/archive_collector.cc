@@ -10,7 +10,6 @@ namespace {
 
 // Per tiers.collect_interval. Deleted objects do not count.
 constexpr int kKeptObjectsPerInterval = 60;
-constexpr double kRewrittenBytesPerInterval = 256 * kMiB;
 constexpr size_t kMaxPendingDeletionCount = 1024;  // Their jobs delay the verification of uploads.
 // Up to this size, one listing serves a whole pass. Above it, the pass lists about one directory per interval.
 constexpr size_t kMaxFileCountPerTree = kKeptObjectsPerInterval * kArchiveDirectoryCount;
@@ -29,7 +28,7 @@ Callback<std::vector<ArchiveObject>> visit_objects(Runtime& runtime,
 
 }  // namespace
 
-ArchiveCollector::ArchiveCollector(Tiers& tiers) : tiers_(tiers), timer_(tiers.runtime.create_timer()) {
+ArchiveCollector::ArchiveCollector(Tiers& tiers, PackRequester& requester) : tiers_(tiers), requester_(requester), timer_(tiers.runtime.create_timer()) {
   if (tiers.archive.is_configured()) schedule_pass();
 }
 
@@ -78,7 +77,6 @@ void ArchiveCollector::collect_directory(size_t directory_index, const Task& on_
 }
 
 void ArchiveCollector::collect_file(const ArchiveObject& listed, const Task& on_done) {
-  if (rewritten_files_.contains(listed.file)) return on_done();
   tiers_.archive.run_maintenance_job<Objects>(
       [listed](ObjectStore& store) { return resolve_archive_object(store, listed); },
       visit_objects(tiers_.runtime, std::bind_front(&ArchiveCollector::collect_object, this), on_done));
@@ -89,7 +87,8 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
   const auto on_read = [=, this](const Result<SegmentFileTable>& table) {
     if (!table || table->entries.empty()) return pause_pass(on_done);
     const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
-      if (!is_obsolete || !*is_obsolete) return remove_expired_entries(object, *table, on_done);
+      if (is_obsolete && !*is_obsolete) requester_.request_packs(table->entries);
+      if (!is_obsolete || !*is_obsolete) return keep_object(object, on_done);
       schedule_deletion(object);
       on_done();
     };
@@ -126,49 +125,6 @@ void ArchiveCollector::keep_object(const ArchiveObject& object, const Task& on_d
 
 void ArchiveCollector::pause_pass(const Task& on_done) {
   timer_->start(tiers_.options.collect_interval / kKeptObjectsPerInterval, on_done);
-}
-
-void ArchiveCollector::remove_expired_entries(const ArchiveObject& object, const SegmentFileTable& table,
-                                              const Task& on_done) {
-  std::vector<SegmentFileEntry> kept_entries;
-  uint64_t kept_bytes = 0;
-  bool has_deleted_story = false;
-  for (const SegmentFileEntry& entry : table.entries) {
-    const CatalogRecordPointer record = tiers_.catalog.find_cached_record(entry.story);
-    has_deleted_story |= record && record->is_deleted();
-    if (record && is_expired(entry, *record)) continue;
-    kept_entries.push_back(entry);
-    kept_bytes += entry.extent.bytes.size_bytes;
-  }
-  const MonotonicTime now = tiers_.get_monotonic_time();
-  const Duration interval = tiers_.options.collect_interval;
-  const bool is_due =
-      kept_entries.size() < table.entries.size() && (has_deleted_story || kept_bytes < table.content_size_bytes / 2);
-  if (!is_due || kept_entries.empty() || now < next_rewrite_time_) return keep_object(object, on_done);
-  STORYLOG_COVER("merger.object_rewritten");
-  next_rewrite_time_ =
-      now + std::chrono::round<Duration>(interval * (static_cast<double>(kept_bytes) / kRewrittenBytesPerInterval));
-  tiers_.archive.run_maintenance_job<ArchiveObject>(
-      [object, kept_entries, upload_id = tiers_.runtime.generate_random()](ObjectStore& store) {
-        return rewrite_archive_object(store, object, kept_entries, upload_id);
-      },
-      [this, object, on_done](const Result<ArchiveObject>& successor) {
-        if (successor) schedule_source_deletion(object, *successor);
-        if (!successor) STORYLOG_LOG(kWarning, "cannot rewrite archive object {}: {}", object.key, successor.error());
-        pause_pass(on_done);
-      });
-}
-
-// After a failure or a restart, a later pass finds `object` again and repeats the rewrite.
-void ArchiveCollector::schedule_source_deletion(const ArchiveObject& object, const ArchiveObject& successor) {
-  rewritten_files_.insert(object.file);
-  const auto delete_source = [=, this] {
-    tiers_.archive.run_maintenance_job<void>(
-        [=](ObjectStore& store) { return finish_rewrite(store, object, successor); },
-        [=, this](const Result<void>& /*deleted*/) { rewritten_files_.erase(object.file); });
-  };
-  tiers_.mirror_barrier.wait_until_mirrored(
-      [=, this] { tiers_.session.schedule_task(tiers_.options.archive_grace, delete_source); });
 }
 
 }  // namespace storylog

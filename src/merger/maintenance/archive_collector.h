@@ -5,19 +5,20 @@
 #include <set>
 
 #include "merger/catalog/obsolete_entries.h"
+#include "merger/packs/pack_requester.h"
 
 namespace storylog {
 
-// Walks this merger's share of the archive at a limited rate, and deletes each object whose entries are all obsolete:
-// expired, of a deleted story, or left behind by a merger that crashed or lost a race. It rewrites an object
-// that holds a deleted story or is mostly expired, and deletes the older object after the grace period.
+// Walks this merger's share of the shared objects in segments/ at a limited rate. It asks the owners to pack their live
+// entries, and deletes each object whose entries are all obsolete: packed, expired, of a deleted story, or left behind
+// by a merger that crashed or lost a race.
 //
 // Invariant: it removes an entry only on evidence that is final: expiry, or a catalog record that was read after the
 // object was listed and has another file for the range. A segment that may still be published is kept.
 // The archive's mirror has that evidence before the entry is gone.
 class ArchiveCollector {
  public:
-  explicit ArchiveCollector(Tiers& tiers);
+  ArchiveCollector(Tiers& tiers, PackRequester& requester);
 
   // Deletes what remains of a file whose table is unreadable, if its summary shows that it is obsolete.
   void collect_lost_file(SegmentFileId file);
@@ -33,15 +34,12 @@ class ArchiveCollector {
   void schedule_deletion(const ArchiveObject& object);
   void keep_object(const ArchiveObject& object, const Task& on_done);
   void pause_pass(const Task& on_done);
-  void remove_expired_entries(const ArchiveObject& object, const SegmentFileTable& table, const Task& on_done);
-  void schedule_source_deletion(const ArchiveObject& object, const ArchiveObject& successor);
 
   Tiers& tiers_;
+  PackRequester& requester_;
   std::optional<size_t> estimated_file_count_;  // Of the whole archive.
   uint64_t tree_pass_count_ = 0;
-  std::set<SegmentFileId> rewritten_files_;  // Those whose new object is in its grace period.
   std::set<std::string> obsolete_keys_;      // Of the objects whose deletion waits for the mirror.
-  MonotonicTime next_rewrite_time_;
   std::unique_ptr<Timer> timer_;
 };
 

@@ -220,17 +220,12 @@ void ArchiveScrubber::review_failure(const SegmentFileEntry& entry, const Error&
     }
     if (!*is_obsolete && cause.code == ErrorCode::kDataLoss) return add_loss(entry);
     set_read_failure(entry, *is_obsolete ? "" : cause.message);
-    if (*is_obsolete && remove_loss(entry) && entry.extent.is_archived())
+    if (*is_obsolete && remove_loss(entry) && entry.extent.is_archived() && !entry.extent.is_pack())
       collector_.collect_lost_file(entry.extent.file);
     finish_check(entry.extent.bytes.size_bytes);
   };
-  apply_expiry(tiers_, {entry}, [=, this](const Retentions& /*retentions*/) {
-    tiers_.catalog.read_record(entry.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
-      if (!record) return on_checked(record.error());
-      if (entry.extent.level == 0 || is_expired(entry, **record)) return check_obsolete(tiers_, {entry}, on_checked);
-      check_manifest_replaced(tiers_, entry, (*record)->extents, on_checked);
-    });
-  });
+  apply_expiry(tiers_, {entry},
+               [=, this](const Retentions& /*retentions*/) { check_obsolete(tiers_, {entry}, on_checked); });
 }
 
 void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {
@@ -259,7 +254,7 @@ void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {
     has_new_losses_ = true;
     STORYLOG_LOG(kError, "found {} missing or damaged: story {:?} has lost [{}, {})", describe_file(entry.extent), path,
                  entry.extent.empty_through, entry.extent.end);
-    is_known_object || !entry.extent.is_archived() ? finish_check(size_bytes)
+    is_known_object || !entry.extent.is_archived() || entry.extent.is_pack() ? finish_check(size_bytes)
                                                    : tiers_.archive.read_summary(entry.extent, on_summary);
   };
   read_record<StoryPathRecord>(tiers_.metadata, make_story_path_key(entry.story), on_path);

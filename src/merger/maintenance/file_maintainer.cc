@@ -6,11 +6,12 @@
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
 #include "runtime/concurrent_loop.h"
+#include "schema/mirror_messages.h"
 
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxRunningBatchCount = 2;  // One uploads while the other reads.
+constexpr size_t kMaxRunningBatchCount = 2;  // One writes while the other reads.
 constexpr Duration kRetryDelay = 2s;         // After a move that left some of a file's segments behind.
 
 // A segment whose record could not be read counts as pending.
@@ -52,16 +53,13 @@ FileMaintainer::FileMaintainer(Tiers& tiers, const MaintenancePolicy& policy, Se
     : tiers_(tiers), policy_(policy), mover_(mover), timer_(tiers.runtime, 200ms, [this] { start_batches(); }) {}
 
 void FileMaintainer::start_batches() {
-  // An urgent repair may exceed kMaxRunningBatchCount by one, because all other batches may be waiting for the archive.
-  while (running_batch_count_ <= kMaxRunningBatchCount) {
-    MaintenanceBatch batch = policy_.select_urgent_repair();
-    if (batch.files.empty() && running_batch_count_ < kMaxRunningBatchCount) batch = policy_.select_batch();
+  while (running_batch_count_ < kMaxRunningBatchCount) {
+    const MaintenanceBatch batch = policy_.select_batch();
     if (batch.files.empty()) return;
     ++running_batch_count_;
     for (LocalFile* file : find_files(batch)) {
       file->retry_at = MonotonicTime::max();
-      file->archiving_started_at.reset();
-      if (batch.target == Tier::kArchive) file->archiving_started_at = tiers_.get_monotonic_time();
+      file->is_review_due = false;
     }
     apply_expiry(tiers_, list_entries(batch), std::bind_front(&FileMaintainer::review_batch, this, batch));
   }
@@ -74,7 +72,7 @@ void FileMaintainer::review_batch(const MaintenanceBatch& batch, const Retention
     std::set<StoryId> uncertain_stories;
     for (const LocalFile* file : find_files(batch)) {
       for (const SegmentFileEntry& entry : file->table.entries) {
-        if (file->was_move_attempted) cached.erase(entry.story);
+        if (file->was_move_attempted || file->is_overdue) cached.erase(entry.story);
         // The other copy of a degraded file is usually missing because it was discarded.
         if (file->is_degraded || get_state(entry, cached) != SegmentState::kLive) uncertain_stories.insert(entry.story);
       }
@@ -82,22 +80,19 @@ void FileMaintainer::review_batch(const MaintenanceBatch& batch, const Retention
     tiers_.catalog.read_records(uncertain_stories, Freshness::kCurrent, [=, this](CatalogRecords records) {
       remove_obsolete_segments(batch, records);
       records.insert(cached.begin(), cached.end());
-      run_moves(batch, batch.target ? plan_moves(batch, records, retentions) : std::vector<SegmentMove>());
+      run_moves(batch, batch.moves_segments ? plan_moves(batch, records, retentions) : std::vector<SegmentMove>());
     });
   });
 }
 
-// A move that waits to be published keeps its files out of other batches, but does not count as running.
 void FileMaintainer::run_moves(const MaintenanceBatch& batch, const std::vector<SegmentMove>& moves) {
-  if (moves.empty()) finish_batch(batch);
-  const auto remaining_count = std::make_shared<size_t>(moves.size());
-  const auto run_move = [=, this](size_t index, const Task& on_copied) {
-    mover_.move_segments(moves[index], on_copied, [=, this](const CatalogRecords& current_records) {
+  const auto run_move = [=, this](size_t index, const Task& on_done) {
+    mover_.move_segments(moves[index], [=, this](const CatalogRecords& current_records) {
       remove_obsolete_segments(batch, current_records);
-      if (--*remaining_count == 0) finish_batch(batch);
+      on_done();
     });
   };
-  run_concurrent_loop(tiers_.runtime, moves.size(), 1, run_move, [this] { start_next_batch(); });
+  run_concurrent_loop(tiers_.runtime, moves.size(), 1, run_move, [this, batch] { finish_batch(batch); });
 }
 
 std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batch, const CatalogRecords& records,
@@ -131,33 +126,44 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
       if (descriptors.contains(story)) table.stories.push_back(*descriptors.at(story));
       if (id_expiries.contains(story)) table.id_expiries.push_back({story, id_expiries.at(story)});
     }
-    moves.push_back({std::move(sources), *batch.target, table});
+    moves.push_back({std::move(sources), table});
   }
   return moves;
 }
 
 void FileMaintainer::remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records) {
+  std::vector<SegmentFileId> obsolete_files;
   for (LocalFile* file : find_files(batch)) {
     file->has_deleted_story |= std::ranges::any_of(file->table.entries, [&](const SegmentFileEntry& entry) {
       return current_records.contains(entry.story) && current_records.at(entry.story)->is_deleted();
     });
     std::erase_if(file->table.entries,
                   [&](const auto& entry) { return get_state(entry, current_records) == SegmentState::kObsolete; });
-    if (!file->table.entries.empty()) continue;
-    STORYLOG_COVER("merger.file_discarded");
-    tiers_.replicator.discard_file(file->table.file, file->table.holders);
+    if (file->table.entries.empty()) obsolete_files.push_back(file->table.file);
   }
+  if (!obsolete_files.empty()) discard_files(obsolete_files);
+}
+
+// After a failure, a later review finds the files again.
+void FileMaintainer::discard_files(const std::vector<SegmentFileId>& files) {
+  const auto on_protected = [this, files](const Result<EmptyReply>& reply) {
+    if (!reply) return;
+    for (const LocalFile* file : find_files({files})) {
+      STORYLOG_COVER("merger.file_discarded");
+      tiers_.replicator.discard_file(file->table.file, file->table.holders);
+    }
+  };
+  tiers_.session.call_coordinator(ProtectRevisionRequest{tiers_.catalog.get_highest_revision()}, kMergerCallTimeout,
+                                  on_protected);
 }
 
 void FileMaintainer::finish_batch(const MaintenanceBatch& batch) {
   for (LocalFile* file : find_files(batch)) {
-    file->was_move_attempted |= batch.target.has_value();
+    file->was_move_attempted |= batch.moves_segments;
     file->reviewed_at = tiers_.get_monotonic_time();
-    file->retry_at = file->reviewed_at + (batch.target ? kRetryDelay : 0s);
+    const bool needs_delay = batch.moves_segments || file->table.entries.empty();
+    file->retry_at = file->reviewed_at + (needs_delay ? kRetryDelay : 0s);
   }
-}
-
-void FileMaintainer::start_next_batch() {
   STORYLOG_CHECK(running_batch_count_ > 0);
   --running_batch_count_;
   tiers_.runtime.post_task([this] { start_batches(); });

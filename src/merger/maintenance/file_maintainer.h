@@ -12,7 +12,8 @@ namespace storylog {
 // ones, and discards each file once all of its segments are obsolete.
 //
 // Invariant: only a catalog record that was current after the file was written makes a segment obsolete. An older one
-// may predate the source of a copy that is about to be published.
+// may predate the source of a copy that is about to be published. The coordinators mirror that record before the file
+// is discarded, so a recovery never needs a pack that it would have to verify first.
 class FileMaintainer {
  public:
   FileMaintainer(Tiers& tiers, const MaintenancePolicy& policy, SegmentMover& mover);
@@ -25,8 +26,8 @@ class FileMaintainer {
                                       const Retentions& retentions);
   // The records must have been read after the batch was selected.
   void remove_obsolete_segments(const MaintenanceBatch& batch, const CatalogRecords& current_records);
+  void discard_files(const std::vector<SegmentFileId>& files);
   void finish_batch(const MaintenanceBatch& batch);
-  void start_next_batch();
 
   // Both skip files that were removed meanwhile.
   std::vector<LocalFile*> find_files(const MaintenanceBatch& batch);

@@ -5,16 +5,9 @@
 namespace storylog {
 namespace {
 
-// A batch takes no further file once it has reached either limit. The first is the size of an archive object.
+// A batch takes no further file once it has reached either limit.
 constexpr uint64_t kBatchBytes = 64 * kMiB;
 constexpr size_t kBatchSegmentCount = 16384;
-// How long a due file may wait for others to fill an archive object.
-constexpr Duration kMaxArchiveDelay = 30s;
-// How long a repair waits for a move to the archive.
-constexpr Duration kArchivingTimeout = 5s;
-// How long the archive has priority for a file whose repair has failed, as it does if the mergers' disks are full.
-constexpr Duration kArchivePriorityDuration = 1s;
-
 // Small files that stay in the merged tier are joined, which keeps the catalog records short.
 constexpr Duration kCompactionAge = 2min;
 constexpr uint64_t kSmallFileBytes = kBatchBytes / 4;
@@ -30,12 +23,12 @@ void sort_by_age(std::vector<const LocalFile*>& files) {
   std::ranges::stable_sort(files, {}, [](const LocalFile* file) { return file->table.merged_at; });
 }
 
-MaintenanceBatch make_batch(const std::vector<const LocalFile*>& files, std::optional<Tier> target) {
-  MaintenanceBatch batch{.target = target};
+MaintenanceBatch make_batch(const std::vector<const LocalFile*>& files, bool moves_segments) {
+  MaintenanceBatch batch{.moves_segments = moves_segments};
   uint64_t size_bytes = 0;
   size_t segment_count = 0;
   for (const LocalFile* file : files) {
-    if ((target && size_bytes >= kBatchBytes) || segment_count >= kBatchSegmentCount) break;
+    if ((moves_segments && size_bytes >= kBatchBytes) || segment_count >= kBatchSegmentCount) break;
     batch.files.push_back(file->table.file);
     size_bytes += file->table.content_size_bytes;
     segment_count += file->table.entries.size();
@@ -54,32 +47,24 @@ MaintenanceBatch MaintenancePolicy::select_batch() const {
   }
   sort_by_age(files);
 
-  if (const Files due = select_for_archive(files); !due.empty()) return make_batch(due, Tier::kArchive);
-  if (const Files due = select_for_rewrite(files); !due.empty()) return make_batch(due, Tier::kMerged);
+  if (const Files due = select_for_rewrite(files); !due.empty()) return make_batch(due, true);
   const auto needs_review = [&](const LocalFile& file) {
-    return now - file.reviewed_at >= tiers_.options.collect_interval;
+    return file.is_review_due || now - file.reviewed_at >= tiers_.options.collect_interval;
   };
-  return make_batch(filter_files(files, needs_review), std::nullopt);
+  return make_batch(filter_files(files, needs_review), false);
 }
 
-MaintenanceBatch MaintenancePolicy::select_urgent_repair() const {
-  if (!tiers_.directory.is_live(tiers_.self.disk)) return {};
-  const MonotonicTime now = tiers_.get_monotonic_time();
-  const auto is_archiving_blocked = [&](const LocalFile& file) {
-    const bool has_ended = file.retry_at != MonotonicTime::max();
-    return file.archiving_started_at && (has_ended || now - *file.archiving_started_at >= kArchivingTimeout);
-  };
-  const auto& local_files = tiers_.local_files.get_files();
-  if (std::ranges::none_of(local_files, [&](const auto& entry) { return is_archiving_blocked(entry.second); }) ||
-      !tiers_.replicator.can_store_two_copies())
-    return {};
-  Files files;
-  for (const auto& [id, file] : local_files) {
-    const bool is_due = is_archiving_blocked(file) || file.retry_at <= now - kArchivePriorityDuration;
-    if (is_due && is_responsible(file) && needs_repair(file)) files.push_back(&file);
+std::vector<SegmentFileId> MaintenancePolicy::list_overdue_files() const {
+  std::vector<SegmentFileId> files;
+  if (!tiers_.archive.is_configured() || !tiers_.directory.is_live(tiers_.self.disk)) return files;
+  const Timestamp due_through =
+      tiers_.local_files.is_low_on_space() ? Timestamp::max() : tiers_.clock.get_time() - tiers_.options.archive_after;
+  const bool can_repair = tiers_.replicator.can_store_two_copies();
+  for (const auto& [id, file] : tiers_.local_files.get_files()) {
+    const bool lacks_repair = (!can_repair || file.was_move_attempted) && needs_repair(file);
+    if ((file.table.merged_at <= due_through || lacks_repair) && is_responsible(file)) files.push_back(id);
   }
-  sort_by_age(files);
-  return make_batch(files, Tier::kMerged);
+  return files;
 }
 
 // The first live holder maintains a file, and so does a holder that knows of damage.
@@ -98,20 +83,17 @@ bool MaintenancePolicy::needs_repair(const LocalFile& file) const {
          });
 }
 
-MaintenancePolicy::Files MaintenancePolicy::select_for_archive(const Files& files) const {
-  if (!tiers_.archive.get_status() || files.empty()) return {};
-  const Duration archive_after = tiers_.local_files.is_low_on_space() ? 0s : tiers_.options.archive_after;
-  const Timestamp due_through = tiers_.clock.get_time() - archive_after;
-  Files due = filter_files(files, [&](const LocalFile& file) { return file.table.merged_at <= due_through; });
-  const bool fills_object = make_batch(due, Tier::kArchive).files.size() < due.size();
-  const bool is_overdue = due_through - files.front()->table.merged_at >= std::min(archive_after, kMaxArchiveDelay);
-  return fills_object || is_overdue ? due : Files();
-}
-
 MaintenancePolicy::Files MaintenancePolicy::select_for_rewrite(const Files& files) const {
-  if (!tiers_.replicator.can_store_file()) return {};
+  if (!tiers_.replicator.can_store_two_copies()) return {};
   Files degraded = filter_files(files, [this](const LocalFile& file) { return needs_repair(file); });
-  if (degraded.empty()) return select_for_compaction(files);
+  if (degraded.empty()) {
+    if (!tiers_.archive.is_configured() || tiers_.archive.find_problem()) return select_for_compaction(files);
+    // A compaction would prevent the publication of a pack that has the same sources.
+    const Timestamp packed_through =
+        tiers_.clock.get_time() - tiers_.options.archive_after + 2 * tiers_.options.get_pack_lookahead();
+    return select_for_compaction(
+        filter_files(files, [&](const LocalFile& file) { return file.table.merged_at > packed_through; }));
+  }
   STORYLOG_COVER("merger.repair_started");
   return degraded;
 }

@@ -35,8 +35,8 @@ std::optional<FailedProbe> find_unreadable_object(ObjectStore& store, const std:
   return std::nullopt;
 }
 
-// The tables of the segment files make up for the delay of the catalog. A recovery may ignore an object that neither a
-// mirror nor an upload copy vouches for, so the mirror must name each object well before its copies are deleted.
+// The tables of the segment files make up for the delay of the catalog. A recovery must verify each object that no
+// mirror names, so the delay is well below the grace period.
 MirrorTiming make_mirror_timing(Duration archive_grace) {
   return {.urgent_delay = 100ms,
           .deferred_delay = std::clamp<Duration>(archive_grace / 4, 100ms, 30s),

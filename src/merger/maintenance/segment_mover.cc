@@ -16,10 +16,9 @@ bool is_continuation(const SegmentIndex& previous, const std::optional<EncodedSe
 }
 
 // `segments` is indexed like move.sources.
-SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optional<EncodedSegment>> segments,
-                               ReusedRangesByHolder& reused_ranges) {
+SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optional<EncodedSegment>> segments) {
   SegmentFileDraft draft{.table = move.table};
-  size_t capacity_bytes = kMiB;  // For the table, which the archive appends.
+  size_t capacity_bytes = 0;
   for (const SegmentFileEntry& source : move.sources) capacity_bytes += source.extent.bytes.size_bytes;
   draft.content.reserve(capacity_bytes);
   for (size_t index = 0; index < segments.size(); ++index) {
@@ -34,15 +33,10 @@ SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optiona
     }
     const EncodedSegment concatenation = run.size() == 1 ? EncodedSegment() : concatenate_segments(run);
     const EncodedSegment& joined = run.size() == 1 ? run.front() : concatenation;
-    add_reused_ranges(reused_ranges, draft.content.size(), joined.index, run, sources);
     draft.add_segment(joined, sources.front().extent.file);
-    Extent& copy = draft.table.entries.back().extent;
-    STORYLOG_CHECK(copy.end == move.sources[index].extent.end, "the copy ends at {}, unlike its sources", copy.end);
-    copy.is_lost = is_lost;
-    for (const SegmentFileEntry& source : sources.first(run.size())) {
-      copy.last_loss_at = std::max(copy.last_loss_at, source.extent.last_loss_at);
-      copy.ids_expired_through = std::max(copy.ids_expired_through, source.extent.ids_expired_through);
-    }
+    std::vector<Extent> source_extents(run.size());
+    std::ranges::transform(sources.first(run.size()), source_extents.begin(), &SegmentFileEntry::extent);
+    inherit_source_state(draft.table.entries.back().extent, source_extents);
   }
   draft.finish_content();
   return draft;
@@ -52,21 +46,19 @@ SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optiona
 
 struct SegmentMover::Operation {
   SegmentMove move;
-  Task on_copied;
   Catalog::RecordsCallback callback;
   std::vector<std::optional<EncodedSegment>> segments;
   std::optional<Error> fetch_error;
-  ReusedRangesByHolder reused_ranges;
 };
 
 SegmentMover::SegmentMover(Tiers& tiers)
     : tiers_(tiers), copy_pool_(tiers.runtime.create_worker_pool("segment-copy", 1)) {}
 
-void SegmentMover::move_segments(SegmentMove move, Task on_copied, Catalog::RecordsCallback callback) {
+void SegmentMover::move_segments(SegmentMove move, Catalog::RecordsCallback callback) {
   std::ranges::sort(move.sources, {},
                     [](const SegmentFileEntry& source) { return std::pair(source.story, source.extent.start); });
   const auto operation =
-      std::make_shared<Operation>(Operation{std::move(move), std::move(on_copied), std::move(callback)});
+      std::make_shared<Operation>(Operation{std::move(move), std::move(callback)});
   has_publication_failed_ ? probe_catalog(operation) : fetch_sources(operation);
 }
 
@@ -76,7 +68,6 @@ void SegmentMover::probe_catalog(const std::shared_ptr<Operation>& operation) {
   const auto on_updated = [this, operation](const CatalogRecords& records) {
     has_publication_failed_ = records.empty();
     if (!has_publication_failed_) return fetch_sources(operation);
-    operation->on_copied();
     operation->callback({});
   };
   tiers_.catalog.update_records(list_stories(operation->move.sources), has_extents, on_updated);
@@ -105,23 +96,16 @@ void SegmentMover::fetch_source(const std::shared_ptr<Operation>& operation, siz
 void SegmentMover::store_copies(const std::shared_ptr<Operation>& operation) {
   if (operation->fetch_error) STORYLOG_LOG(kError, "cannot move a segment: {}", *operation->fetch_error);
   const auto on_stored = [this, operation](const Result<StoredFile>& file) {
-    operation->on_copied();
-    const auto on_durable = [this, operation, file](const Result<void>& durable) {
-      if (durable) return publish_copies(file->table, operation->callback);
-      STORYLOG_LOG(kWarning, "cannot store moved segments: {}", durable.error());
-      operation->callback({});
-    };
-    file ? tiers_.upload_waiter.wait_until_durable(file->table.file, file->sole_holder, on_durable)
-         : on_durable(file.error());
+    if (file) return publish_copies(file->table, operation->callback);
+    STORYLOG_LOG(kWarning, "cannot store moved segments: {}", file.error());
+    operation->callback({});
   };
   copy_pool_->compute_result(
-      [operation] { return join_segments(operation->move, std::move(operation->segments), operation->reused_ranges); },
-      [this, operation, on_stored](SegmentFileDraft draft) {
+      [operation] { return join_segments(operation->move, std::move(operation->segments)); },
+      [this, on_stored](SegmentFileDraft draft) {
         if (draft.table.entries.empty()) return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
         STORYLOG_COVER("merger.move_sources_read");
-        if (operation->move.target == Tier::kArchive)
-          return tiers_.replicator.archive_file(std::move(draft), on_stored, std::move(operation->reused_ranges));
-        tiers_.replicator.store_file(std::move(draft), on_stored);
+        tiers_.replicator.store_two_copies(std::move(draft), on_stored);
       });
 }
 

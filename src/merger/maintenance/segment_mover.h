@@ -9,11 +9,10 @@ namespace storylog {
 
 struct SegmentMove {
   std::vector<SegmentFileEntry> sources;  // Published segments in the merged tier.
-  Tier target = Tier::kArchive;
   SegmentFileTable table;  // The initial table of the new file, without entries.
 };
 
-// Archiving, repair and compaction are one operation: copy segments into a new file, and publish the copies.
+// Repair and compaction are one operation: copy segments into a new merged file, and publish the copies.
 //
 // Invariant: a copy is durable before it is published, and replaces exactly the range of its verified sources, which
 // are deleted only afterwards. So a reader always finds one of the two, and a crash leaves at most an unused file.
@@ -23,8 +22,7 @@ class SegmentMover {
 
   // Verifies the sources, joins the contiguous ones of each story, and skips unreadable ones. Yields the current
   // records of the stories whose update finished, from which the caller learns which sources are obsolete.
-  // `on_copied` runs first, when the move has released its memory. It may then wait for tiers.archive_grace.
-  void move_segments(SegmentMove move, Task on_copied, Catalog::RecordsCallback callback);
+  void move_segments(SegmentMove move, Catalog::RecordsCallback callback);
 
  private:
   struct Operation;

@@ -9,6 +9,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxPendingRangesPerBuild = 512;
+constexpr Duration kMinTwoHolderDuration = 2s;
 constexpr Duration kMinFailureDuration = 2s;
 constexpr Duration kMaxFailureInterval = 15s;  // Exceeds the timeouts of one attempt.
 
@@ -25,14 +26,14 @@ bool MergeScheduler::Story::is_failing(MonotonicTime now) const {
          last_failure_time >= first_failure_time + kMinFailureDuration;
 }
 
-MergeScheduler::MergeScheduler(Tiers& tiers, ManifestWriter& manifests)
+MergeScheduler::MergeScheduler(Tiers& tiers)
     : tiers_(tiers),
-      manifests_(manifests),
       dispatcher_(tiers, std::bind_front(&MergeScheduler::handle_build_reply, this)),
       trim_notifier_(tiers),
       schedule_timer_(tiers.runtime, BuildPacer::kInterval, [this] { run_scheduler(); }),
       reload_timer_(tiers.runtime, 1s, [this] {
         remove_stale_stories();
+        drop_unconfirmed_uploads();
         reload_failed_stories();
       }) {
   tiers.server.register_handler<ReportShardsRequest>(
@@ -74,7 +75,17 @@ void MergeScheduler::remove_stale_stories() {
   std::erase_if(stories_, [](const auto& entry) { return !entry.second.plan.has_shards(); });
 }
 
+// Once two mergers can store them again, building their ranges again is faster than the rest of their grace period.
+void MergeScheduler::drop_unconfirmed_uploads() {
+  if (tiers_.get_monotonic_time() - last_single_holder_time_ < kMinTwoHolderDuration) return;
+  for (auto& [id, story] : stories_) {
+    if (story.plan.drop_unconfirmed_extents()) STORYLOG_COVER("merger.unconfirmed_upload_dropped");
+  }
+}
+
 void MergeScheduler::run_scheduler() {
+  if (!stories_.empty() && !tiers_.replicator.can_store_two_copies())
+    last_single_holder_time_ = tiers_.get_monotonic_time();
   start_due_builds();
   load_new_stories();
   publish_segments();
@@ -112,7 +123,6 @@ void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const
   for (const StoryId id : requested_ids) {
     if (!records.contains(id) && stories_.contains(id)) stories_.at(id).record_failure(tiers_.get_monotonic_time());
   }
-  manifests_.schedule_manifests(records);
   for (const auto& [id, record] : records) {
     const auto entry = stories_.find(id);
     if (entry == stories_.end()) continue;
@@ -202,7 +212,7 @@ void MergeScheduler::start_build(const NodeRecord& builder, const std::vector<Ca
 // Whatever a file lacks is built again at once, even if the file must wait for its grace period.
 void MergeScheduler::handle_build_reply(BuildId build, const std::vector<PendingRange>& pending_ranges,
                                         const BuildSegmentsReply& reply) {
-  if (!reply.sole_holder) return finish_build(build, pending_ranges, reply.outcomes);
+  if (!reply.uploader) return finish_build(build, pending_ranges, reply.outcomes);
   std::vector<PendingRange> stored_pending_ranges;
   std::vector<PendingRangeOutcome> stored_outcomes;
   SegmentFileId file;
@@ -219,7 +229,7 @@ void MergeScheduler::handle_build_reply(BuildId build, const std::vector<Pending
     file = extent->file;
   }
   if (!file) return;
-  tiers_.upload_waiter.wait_until_durable(file, reply.sole_holder, [=, this](const Result<void>& durable) {
+  tiers_.upload_waiter.wait_until_durable(file, reply.uploader, [=, this](const Result<void>& durable) {
     finish_build(build, stored_pending_ranges,
                  durable ? stored_outcomes : std::vector<PendingRangeOutcome>(stored_pending_ranges.size()));
   });

@@ -4,7 +4,6 @@
 #include <memory>
 #include <vector>
 
-#include "merger/catalog/manifest_writer.h"
 #include "merger/merge/build_dispatcher.h"
 #include "merger/merge/build_pacer.h"
 #include "merger/merge/trim_notifier.h"
@@ -20,7 +19,7 @@ namespace storylog {
 // - Keepers learn only watermarks that were read from the catalog, so they trim nothing that exists only in their logs.
 class MergeScheduler {
  public:
-  MergeScheduler(Tiers& tiers, ManifestWriter& manifests);
+  explicit MergeScheduler(Tiers& tiers);
 
   uint64_t get_unpublished_bytes() const;
 
@@ -51,6 +50,7 @@ class MergeScheduler {
   ReportShardsReply handle_report(const ReportShardsRequest& report);
   void run_scheduler();
   void remove_stale_stories();
+  void drop_unconfirmed_uploads();
   std::set<StoryId> list_failed_stories() const;
   void load_new_stories();
   void reload_failed_stories();
@@ -67,7 +67,6 @@ class MergeScheduler {
   void publish_segments();
 
   Tiers& tiers_;
-  ManifestWriter& manifests_;
   BuildDispatcher dispatcher_;
   BuildPacer pacer_;
   TrimNotifier trim_notifier_;
@@ -79,6 +78,7 @@ class MergeScheduler {
   bool is_reloading_ = false;
   bool is_publishing_ = false;
   MonotonicTime next_publish_time_;
+  MonotonicTime last_single_holder_time_;  // When mergers on two machines were last unavailable.
   PeriodicTimer schedule_timer_;
   PeriodicTimer reload_timer_;
 };

@@ -115,7 +115,7 @@ void SegmentBuilder::store_segments(Build& build) {
 void SegmentBuilder::finish_build(Build& build, const Result<StoredFile>& file) {
   if (file) {
     STORYLOG_CHECK(file->table.entries.size() == build.pending_range_indexes.size(), "file={:016x}", file->table.file);
-    build.reply.sole_holder = file->sole_holder;
+    build.reply.uploader = file->uploader;
     for (size_t index = 0; index < file->table.entries.size(); ++index) {
       build.reply.outcomes[build.pending_range_indexes[index]].extent = file->table.entries[index].extent;
     }

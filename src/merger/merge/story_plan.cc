@@ -40,7 +40,7 @@ void StoryPlan::update_shard(const ShardDescription& shard, MonotonicTime now, D
 
 bool StoryPlan::remove_stale_state(MonotonicTime now) {
   std::erase_if(shards_, [&](const auto& entry) { return now - entry.second.reported_at > kReportTimeout; });
-  // Upload copies repair an archived pending range, which may wait for the grace period of an earlier one.
+  // An archived pending range needs no repair, and may wait for the grace period of an earlier one.
   const size_t removed_count = std::erase_if(pending_ranges_, [&](const auto& entry) {
     const PendingRange& pending_range = entry.second;
     return pending_range.extent && !pending_range.extent->is_archived() &&
@@ -83,6 +83,16 @@ void StoryPlan::set_unconfirmed_extent(Timestamp start, BuildId build, const Ext
   if (extent.start != start || extent.end <= start || extent.end > entry->second.end) return;
   entry->second.end = extent.end;
   entry->second.unconfirmed_extent = extent;
+}
+
+bool StoryPlan::drop_unconfirmed_extents() {
+  if (has_pending_lost_events()) return false;
+  const auto drop_extent = [this](const auto& entry) {
+    if (!entry.second.unconfirmed_extent || entry.first < dropped_through_) return false;
+    dropped_through_ = entry.second.end;
+    return true;
+  };
+  return std::erase_if(pending_ranges_, drop_extent) > 0;
 }
 
 void StoryPlan::finish_pending_range(Timestamp start, BuildId build, const std::optional<Extent>& extent,

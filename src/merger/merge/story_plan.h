@@ -51,6 +51,9 @@ class StoryPlan {
   void start_pending_range(const PendingRangeProposal& proposal, BuildId build);
   // `extent` waits for tiers.archive_grace, so its range stays unfinished. The part after it is proposed again.
   void set_unconfirmed_extent(Timestamp start, BuildId build, const Extent& extent);
+  // Makes the ranges of the unconfirmed extents due again, each at most once, so that they cannot starve. Keeps all if
+  // a shard has lost some of their events. Returns whether it dropped one.
+  bool drop_unconfirmed_extents();
   // Unless `extent` is a prefix of the pending range, the range is proposed again. Does nothing if the pending range
   // was dropped meanwhile.
   void finish_pending_range(Timestamp start, BuildId build, const std::optional<Extent>& extent, MonotonicTime now);
@@ -89,6 +92,7 @@ class StoryPlan {
   std::map<ShardId, Shard> shards_;
   std::map<Timestamp, PendingRange> pending_ranges_;  // By start. Disjoint, and not below `merged_through_`.
   Timestamp merged_through_;
+  Timestamp dropped_through_;  // The end of the last unconfirmed extent that was dropped.
   Timestamp lost_through_;
   Timestamp last_loss_at_;
 };

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <list>
+
+#include "merger/tiers.h"
+#include "schema/pack_messages.h"
+
+namespace storylog {
+
+// Serves BuildPackRequest: verifies the sources, concatenates or lists them, and uploads the result.
+class PackBuilder {
+ public:
+  explicit PackBuilder(Tiers& tiers);
+
+ private:
+  struct Build {
+    BuildPackRequest request;
+    Responder<BuildPackReply> responder;
+    uint64_t size_bytes = 0;
+    std::vector<EncodedSegment> segments;  // Indexed like the sources.
+    BuildPackReply reply;
+  };
+
+  void enqueue_build(BuildPackRequest request, const Responder<BuildPackReply>& responder);
+  void start_builds();
+  void build_pack(Build& build);
+  void build_manifest(Build& build);
+  void finish_build(Build& build, const Result<SegmentFileTable>& table);
+  void remove_build(const Build& build);
+
+  Tiers& tiers_;
+  std::list<Build> queued_builds_;
+  std::list<Build> running_builds_;
+  uint64_t running_bytes_ = 0;
+};
+
+}  // namespace storylog

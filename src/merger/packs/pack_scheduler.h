@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "merger/packs/story_packs.h"
+#include "merger/tiers.h"
+
+namespace storylog {
+
+// Plans, dispatches and publishes the packs of the stories that are reported to this merger. Two mergers that own a
+// story at once only waste work. Nothing here is stored: after a restart, the reports start the work again.
+//
+// Invariant: a pack is published only once it is durable, by one compare-and-swap that replaces exactly its unchanged
+// sources. Those are deleted only afterwards, so a reader always finds one of the two.
+class PackScheduler {
+ public:
+  explicit PackScheduler(Tiers& tiers);
+
+ private:
+  // The packing of shared objects has few slots of its own, so that a migration delays no merged extent.
+  enum Lane { kMainLane, kSharedLane, kLaneCount };
+
+  struct Story {
+    StoryPacks packs;
+    std::optional<Duration> retention;
+    Timestamp overdue_through;
+    MonotonicTime overdue_until;  // It lapses unless the holder repeats it, since another merger may be the owner now.
+    MonotonicTime retry_at;       // No plan starts earlier.
+    std::array<bool, kLaneCount> is_queued{};
+    int reference_count = 0;  // Of queue entries, loads and delayed plans.
+  };
+
+  struct Build {
+    StoryId story;
+    DiskId builder;
+    Lane lane = kMainLane;
+  };
+
+  PlanPacksReply handle_request(const PlanPacksRequest& request);
+  PackRules make_rules(const Story& story) const;
+  std::vector<PackPlan> plan_lane(const Story& story, const CatalogRecord& record, Lane lane) const;
+  // Queues the story in each lane for which `record` shows work.
+  void review_story(StoryId id, const CatalogRecord& record);
+  void enqueue_story(StoryId id, Lane lane);
+  void schedule_review(StoryId id, MonotonicTime time);
+  void release_story(StoryId id);
+
+  void start_loads();
+  void load_story(StoryId id, Lane lane);
+  void expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record);
+  void finish_load(StoryId id, Lane lane, const Result<void>& status);
+  void start_builds(const StoryDescriptor& descriptor, const CatalogRecord& record, Lane lane);
+  NodeRecord choose_builder(const Story& story, const PackPlan& plan) const;
+  void finish_build(PackId pack, const Result<BuildPackReply>& reply);
+  void abandon_builds_of_absent_mergers();
+  void fail_pack(StoryId id, PackId pack);
+  void publish_packs();
+
+  Tiers& tiers_;
+  std::map<StoryId, Story> stories_;
+  std::array<std::deque<StoryId>, kLaneCount> queues_;
+  std::array<size_t, kLaneCount> used_slot_counts_{};  // By loads and builds.
+  std::map<PackId, Build> builds_;
+  std::set<StoryId> publishable_stories_;
+  PackId last_pack_;
+  bool is_publishing_ = false;
+  MonotonicTime failing_until_;  // Set by a failed request to etcd.
+  PeriodicTimer timer_;
+};
+
+}  // namespace storylog
