@@ -13,14 +13,15 @@
 #include "runtime/linux/linux_runtime.h"
 #include "storage/object_store/directory_object_store.h"
 #include "storage/segment/sealed_record.h"
+#include "merger/packs/pack_plan.h"
 
 namespace storylog {
 namespace {
 
 constexpr StoryId kStory{1};
 constexpr Duration kYear = 365 * 24h;
-// One segment in every 64 MiB object of a year at 780 TB of payload a month.
-constexpr int64_t kDefaultSegmentCount = 36'000'000;
+// The permanent packs of a story with about 1,000 events/s for a year.
+constexpr int64_t kDefaultSegmentCount = 100'000;
 constexpr size_t kLookupCount = 1000;
 
 class MemoryMetadataStore final : public MetadataStore {
@@ -57,8 +58,9 @@ class CatalogBenchmark {
     std::mt19937_64 random(segment_count);
     for (int64_t index = 1; index <= segment_count; ++index) {
       const Timestamp start = record_.merged_through;
-      const ByteRange bytes{random() % (64 * kMiB), random() % (4 * kMiB)};
-      append_extent(record_, {start, start + kYear / segment_count, start, SegmentFileId{random()}, bytes});
+      append_extent(record_, {.start = start, .end = start + kYear / segment_count, .empty_through = start,
+                              .file = SegmentFileId{random()}, .bytes = {0, random() % (64 * kMiB)},
+                              .pack_story = kStory, .pack_generation = kPermanentGeneration});
       if (record_.extents.size() == kMaxEditedExtentCount || index == segment_count) write_manifests();
     }
     const std::string head = seal_record(CatalogHead{{}, record_.merged_through, record_.extents});
@@ -92,18 +94,14 @@ class CatalogBenchmark {
 
  private:
   void write_manifests() {
-    for (auto manifests = plan_manifests(kStory, record_); !manifests.empty();
-         manifests = plan_manifests(kStory, record_)) {
-      SegmentFileDraft draft;
-      for (const Manifest& manifest : manifests) draft.add_manifest(manifest);
-      draft.finish_content();
-      archive_.store_file(std::move(draft), [&](const Result<EncodedFile>& file) {
-        for (size_t index = 0; index < manifests.size(); ++index) {
-          STORYLOG_CHECK(replace_with_manifest(record_, manifests[index], file->table.entries[index].extent));
-        }
-        runtime_.stop();
-      });
-      runtime_.run();
+    const auto plan_manifests = [this] { return plan_packs(record_, {}, [](const Extent&) { return false; }); };
+    for (std::vector<PackPlan> plans = plan_manifests(); !plans.empty(); plans = plan_manifests()) {
+      for (const PackPlan& plan : plans) {
+        const EncodedUpload manifest =
+            encode_manifest_pack({kStory, plan.sources}, SegmentFileId{runtime_.generate_random()});
+        STORYLOG_CHECK(write_upload(*store_, manifest));
+        STORYLOG_CHECK(replace_with_pack(record_, plan.sources, manifest.get_first_extent()));
+      }
     }
   }
 

@@ -7,6 +7,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kMinPassInterval = 1s;
+constexpr Duration kMaxBaseInterval = 30s;
 // A story costs a read from its keepers and at most one metadata read, so this allows 50 of each a second on average.
 constexpr Duration kPassIntervalPerStory = 20ms;
 constexpr size_t kMaxProbeCount = 2;
@@ -20,7 +21,7 @@ EmptyTailArchiver::EmptyTailArchiver(Tiers& tiers, const MetadataArchiver& metad
 
 void EmptyTailArchiver::schedule_pass(size_t story_count) {
   const Duration interval = kPassIntervalPerStory * static_cast<int64_t>(story_count);
-  timer_->start(std::max({kMinPassInterval, tiers_.options.archive_after, interval}), [this] { start_pass(); });
+  timer_->start(std::max(std::clamp(tiers_.options.archive_after, kMinPassInterval, kMaxBaseInterval), interval), [this] { start_pass(); });
 }
 
 void EmptyTailArchiver::start_pass() {

@@ -3,7 +3,6 @@
 #include <set>
 
 #include "merger/merge/story_plan.h"
-#include "metadata/machine.h"
 #include "metadata/merger_ranking.h"
 
 namespace storylog {
@@ -97,12 +96,8 @@ void ShardPoller::detect_stalls(PartitionPoll& poll, Duration merge_delay) {
 }
 
 Duration ShardPoller::compute_stall_timeout(Duration merge_delay) const {
-  const std::vector<const NodeRecord*> holders =
-      tiers_.directory.list_available_mergers(MergerOperation::kKeepUploadCopy);
-  const bool has_two_machines = std::ranges::any_of(
-      holders, [&](const NodeRecord* holder) { return !is_same_machine(*holders.front(), *holder); });
-  // With a single copy, a segment is published only after its grace period.
-  const Duration grace = has_two_machines ? 0s : tiers_.options.archive_grace;
+  // Without two holders, a segment goes to the archive, and is published only after its grace period.
+  const Duration grace = tiers_.replicator.can_store_two_copies() ? 0s : tiers_.options.archive_grace;
   return tiers_.options.merge_after + merge_delay + grace + kMaxMergeDuration;
 }
 

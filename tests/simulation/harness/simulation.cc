@@ -144,9 +144,8 @@ Result<void> Simulation::wait_for_lowest_tier() {
   if (scenario_.merger_count < required_merger_count) return {};
   const ReplayOptions options{.end = workload_.end_timestamp.value_or(Timestamp{}),
                               .tier = scenario_.has_archive ? Tier::kArchive : Tier::kMerged};
-  // Mergers on one machine publish an upload only after its grace period, which damage found at its end restarts.
-  const Duration publication_delay =
-      operator_.are_active_mergers_on_one_machine() ? 2 * scenario_.node_options.merger.archive_grace : 0s;
+  // An upload is published only after its grace period, and damage that is found at its end costs another one.
+  const Duration publication_delay = 2 * scenario_.node_options.merger.archive_grace;
   const Timestamp deadline = simulator_.get_time() + kRecoveryTimeout + publication_delay;
   while (true) {
     const Result<void> replayed = replay_all_stories(options);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/simulator.h"
+#include "support/rewritten_objects.h"
 
 namespace storylog {
 namespace {
@@ -58,46 +59,12 @@ TEST_F(ArchiveObjects, OriginalOffsetsSurviveRepeatedRewrites) {
   EXPECT_EQ(read_ranges({{4, 4}}).error().code, ErrorCode::kDataLoss);
 }
 
-TEST_F(ArchiveObjects, RepeatingAnInterruptedRewriteLeavesOneObject) {
-  auto original_objects = store_.get_objects();
-  ASSERT_TRUE(replace_object(list_objects().at(0), {entries_[1]}));
-  store_.get_objects().merge(original_objects);
-  ASSERT_EQ(list_objects().at(0).key, make_archive_key(kFile));
-  ASSERT_TRUE(replace_object(list_objects().at(0), {entries_[1]}));
-  EXPECT_EQ(list_objects().size(), 1);
-  EXPECT_EQ(*read_ranges({{4, 4}}), "bbbb");
-}
-
 TEST_F(ArchiveObjects, DeletingTheLastObjectRemovesItsRedirect) {
   ASSERT_TRUE(replace_object(list_objects().at(0), {entries_[1]}));
   ASSERT_TRUE(store_.delete_object(list_objects().at(0).key));
   EXPECT_TRUE(list_objects().empty());
   EXPECT_TRUE(store_.get_objects().empty());
   EXPECT_EQ(read_ranges({{4, 4}}).error().code, ErrorCode::kDataLoss);
-}
-
-TEST_F(ArchiveObjects, KeepsTheSourceOfATruncatedSuccessor) {
-  ASSERT_TRUE(replace_object(list_objects().at(0), {entries_[1], entries_[2]}));
-  const ArchiveObject source = list_objects().at(0);
-  const ArchiveObject successor = *rewrite_archive_object(store_, source, {entries_[2]}, ++upload_id_);
-  store_.get_objects().at(successor.key).resize(10);
-  EXPECT_EQ(finish_rewrite(store_, source, successor).error().code, ErrorCode::kDataLoss);
-  EXPECT_EQ(*read_ranges({{8, 4}}), "cccc");
-  ASSERT_TRUE(replace_object(source, {entries_[2]}));
-  EXPECT_EQ(list_objects().size(), 1);
-  EXPECT_EQ(*read_ranges({{8, 4}}), "cccc");
-}
-
-TEST_F(ArchiveObjects, KeepsTheSourceIfAnotherMergerHasUploadedTheSuccessorAgain) {
-  const ArchiveObject source = list_objects().at(0);
-  const ArchiveObject first = *rewrite_archive_object(store_, source, {entries_[2]}, 1);
-  store_.get_objects().at(first.key).front() ^= 1;
-  const ArchiveObject second = *rewrite_archive_object(store_, source, {entries_[2]}, 2);
-  EXPECT_FALSE(store_.get_objects().contains(first.key));
-  EXPECT_FALSE(finish_rewrite(store_, source, first));
-  EXPECT_TRUE(store_.get_objects().contains(source.key));
-  ASSERT_TRUE(finish_rewrite(store_, source, second));
-  EXPECT_EQ(*read_ranges({{8, 4}}), "cccc");
 }
 
 TEST_F(ArchiveObjects, VerifiesTheObjectThatReadersUse) {
@@ -138,12 +105,6 @@ TEST_F(ArchiveObjects, ReadsAnEntryThatTheCachedAndDeletedSuccessorLacks) {
   const Result<std::string> bytes = read_ranges({{0, 4}});
   ASSERT_TRUE(bytes) << bytes.error().message;
   EXPECT_EQ(*bytes, "aaaa");
-}
-
-TEST_F(ArchiveObjects, KeepsADamagedObject) {
-  store_.get_objects().begin()->second.front() ^= 1;
-  EXPECT_EQ(replace_object(list_objects().at(0), {entries_[1]}).error().code, ErrorCode::kDataLoss);
-  EXPECT_EQ(*read_ranges({{4, 4}}), "bbbb");
 }
 
 }  // namespace

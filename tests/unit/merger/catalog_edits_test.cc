@@ -74,22 +74,6 @@ TEST(CatalogEdits, DeletedStoryAcceptsNoSegment) {
   EXPECT_EQ(get_state(record, {kStory, make_merged_extent(30, 40, 4)}), SegmentState::kObsolete);
 }
 
-TEST(CatalogEdits, ManifestsBoundTheRecordEvenBehindALostSegment) {
-  CatalogRecord record;
-  ASSERT_TRUE(append_extent(record, make_merged_extent(0, 1, 1)));
-  for (int64_t index = 1; index < 10'000; ++index) {
-    ASSERT_TRUE(append_extent(record, make_archived_extent(index, index + 1, index + 1)));
-    for (const Manifest& manifest : plan_manifests(kStory, record)) {
-      SegmentFileDraft draft;
-      draft.add_manifest(manifest);
-      ASSERT_TRUE(replace_with_manifest(record, manifest, draft.table.entries.front().extent));
-      ASSERT_FALSE(replace_with_manifest(record, manifest, draft.table.entries.front().extent));
-    }
-    ASSERT_LT(record.extents.size(), 4 * kManifestFanOut);
-    ASSERT_FALSE(find_extents_from(record.extents, make_timestamp(index / 2)).empty());
-  }
-}
-
 TEST(CatalogEditsDeathTest, CheckRejectsAGapAndALowerWatermark) {
   const CatalogRecord previous = make_record();
   CatalogRecord record = previous;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "simulator/simulator.h"
+#include "support/rewritten_objects.h"
 
 namespace storylog {
 namespace {

@@ -3,6 +3,7 @@
 
 #include "archive_reader/archive_replay.h"
 #include "backup_content_fixture.h"
+#include "support/rewritten_objects.h"
 
 namespace storylog {
 namespace {

@@ -15,6 +15,7 @@
 #include "recovery/backup/object_transfer.h"
 #include "runtime/linux/linux_runtime.h"
 #include "support/temporary_directory.h"
+#include "support/rewritten_objects.h"
 
 namespace storylog {
 namespace {

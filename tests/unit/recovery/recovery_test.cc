@@ -102,7 +102,7 @@ class UnreadableObjectTest : public RecoveryTest {
   void SetUp() override {
     start_cluster();
     append_events();
-    wait_until_confirmed();
+    wait_until_archived();
     simulator_.run_for(2min);  // The archive's mirror and empty tails lag.
   }
 
@@ -160,7 +160,7 @@ TEST_F(UnreadableObjectTest, RestoreFinishesAndKeepsTheSegments) {
 TEST_F(UnreadableObjectTest, RestoreWaitsForASegmentThatIsNewerThanTheMirror) {
   const std::map<std::string, std::string> earlier_objects = archive_.get_objects();
   append_events();
-  wait_until_confirmed();
+  wait_until_archived();
   std::erase_if(archive_.get_objects(), [](const auto& object) { return object.first.starts_with("metadata/"); });
   archive_.get_objects().insert(earlier_objects.begin(), earlier_objects.end());
   make_objects_unreadable("segments/");
@@ -324,7 +324,6 @@ TEST_P(OutdatedMirrorTest, FindsTrimmedEventsAlthoughTheCoordinatorsDiskWasRolle
   const auto old_disk = coordinator.get_disk().take_snapshot();
   append_events();
   wait_until_archived();
-  wait_until_confirmed();
   destroy_metadata();
   for (Host& host : cluster_->get_hosts()) host.machine.cut_power();
   coordinator.get_disk().restore_snapshot(old_disk);

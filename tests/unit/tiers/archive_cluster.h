@@ -11,7 +11,7 @@ namespace storylog::simulation {
 // A TierCluster whose tests inspect and damage the archive.
 class ArchiveCluster : public TierCluster {
  protected:
-  // The chronicle's registry is archived first, so that the story's events get their own object.
+  // The chronicle's registry is archived first.
   void start_and_archive_events(const StorySettings& settings = {}) {
     start_cluster(settings);
     simulator_.run_for(10s);
@@ -19,10 +19,15 @@ class ArchiveCluster : public TierCluster {
     wait_until_archived();
   }
 
-  std::string get_object_key() { return make_archive_key(get_catalog_record().extents.at(0).file); }
+  std::string get_object_key() { return make_archive_key(get_catalog_record().extents.at(0)); }
 
   void erase_objects(std::string_view prefix) {
     std::erase_if(objects_, [&](const auto& object) { return object.first.starts_with(prefix); });
+  }
+
+  // Their summaries remain.
+  void erase_packs() {
+    std::erase_if(objects_, [&](const auto& object) { return object.first.ends_with(".pack"); });
   }
 
   void remove_id_files() {

@@ -33,16 +33,16 @@ class ArchiveLoss : public ArchiveCluster {
 TEST_F(ArchiveLoss, LostManifestCostsNoReadAndIsRestoredAfterTheGracePeriod) {
   options_.archive_after = 10ms;
   options_.scrub_interval = 20s;
+  options_.permanent_pack_bytes = 1;
   start_cluster();
   while (get_catalog_record().extents.empty() || get_catalog_record().extents.front().level == 0) {
     append_events(1);
     simulator_.run_for(1s);
   }
-  wait_until_confirmed();
+  wait_until_archived();
   const std::string key = get_object_key();
   const std::string content = objects_.at(key);
-  // As in an archive of release 0.1.0.
-  const std::string summary_key = make_summary_key(get_catalog_record().extents.front().file);
+  const std::string summary_key = make_summary_key(get_catalog_record().extents.front());
   objects_.erase(summary_key);
   ASSERT_TRUE(simulator_.run_until([&] { return objects_.contains(summary_key); }));
 
@@ -69,12 +69,12 @@ TEST_F(ArchiveLoss, LostObjectFailsOnlyTheRetriesOfItsOwnGeneratedIds) {
   append_events();
   const std::string generated_id(decode_event_record(expected_records_.data()).operation_id);
   wait_until_archived();
-  // As in an archive of release 0.1.0.
-  wait_until_confirmed();
-  erase_objects("summaries/");
+  const std::string summary_key = make_summary_key(get_catalog_record().extents.at(0));
+  objects_.erase(summary_key);
+  ASSERT_TRUE(simulator_.run_until([&] { return objects_.contains(summary_key); }));
   const Timestamp timestamp = append_ids({"kept"}).at(0)->timestamp;
   append_events();
-  wait_until_confirmed();
+  wait_until_archived();
   erase_objects(get_object_key());
   remove_id_files();
   restart_nodes();
@@ -93,7 +93,7 @@ TEST_F(ArchiveLoss, LostRegistryObjectsCostNothingWhileAMergerIsStopped) {
   start_cluster();
   simulator_.run_for(30s);
   ASSERT_GT(count_archive_objects(), 0);
-  erase_objects("segments/");
+  erase_packs();
   Host& stopped_merger = *list_mergers().front();
   stopped_merger.restart_time = simulator_.get_time() + 1h;
   restart_nodes();
@@ -121,7 +121,7 @@ TEST_F(ArchiveLoss, LostRegistryObjectsCostNothing) {
   simulator_.run_for(30s);
   const Timestamp start = session_->estimate_cluster_time();
   ASSERT_GT(count_archive_objects(), 0);
-  erase_objects("segments/");
+  erase_packs();
   restart_nodes();
 
   for (const char* path : {"project/a", "project/reused", "project/new"}) append_to_story(path);
@@ -133,7 +133,7 @@ TEST_F(ArchiveLoss, LostRegistryObjectsCostNothing) {
   simulator_.run_for(2s);
   append_to_story("project/a");
   simulator_.run_for(30s);
-  erase_objects("segments/");
+  erase_packs();
   restart_nodes();
   const Timestamp last_start = session_->estimate_cluster_time();
   simulator_.run_for(1s);

@@ -18,7 +18,6 @@ using ArchiveStatus = ArchiveCluster;
 TEST_F(ArchiveStatus, StatusNamesALostObjectUntilItIsRestored) {
   options_.scrub_interval = 20s;
   start_and_archive_events();
-  wait_until_confirmed();
   const std::string key = get_object_key();
   const std::string content = objects_.at(key);
   const auto names_loss = Contains(AllOf(HasSubstr(key), HasSubstr(kStoryPath),
@@ -36,20 +35,18 @@ TEST_F(ArchiveStatus, StatusNamesALostObjectUntilItIsRestored) {
 
 TEST_F(ArchiveStatus, StatusNamesALossThatAReaderFoundUntilItsStoryIsDeleted) {
   start_and_archive_events();
-  wait_until_confirmed();
-  const SegmentFileId file = get_catalog_record().extents.at(0).file;
+  const std::string summary_key = make_summary_key(get_catalog_record().extents.at(0));
   erase_objects(get_object_key());
   EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
   wait_for_problems(Contains(HasSubstr(get_object_key())));
   ASSERT_TRUE(wait_for_result<void>([&](auto callback) { delete_story(*session_, kStoryPath, 10s, callback); }));
   wait_for_problems(testing::IsEmpty());
-  EXPECT_FALSE(objects_.contains(make_summary_key(file)));
+  EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(summary_key); }));
 }
 
 TEST_F(ArchiveStatus, StatusNamesALossUntilItsRangeExpires) {
   options_.scrub_interval = 5s;
   start_and_archive_events({.retention = 1min});
-  wait_until_confirmed();
   erase_objects(get_object_key());
   wait_for_problems(Contains(HasSubstr(get_object_key())));
   simulator_.run_for(9 * options_.collect_interval);
@@ -59,7 +56,6 @@ TEST_F(ArchiveStatus, StatusNamesALossUntilItsRangeExpires) {
 
 TEST_F(ArchiveStatus, StatusNamesALossAfterTheMergerThatFoundItIsRemoved) {
   start_and_archive_events();
-  wait_until_confirmed();
   erase_objects(get_object_key());
   const std::string name = list_mergers().front()->get_name();
   ASSERT_FALSE(wait_for_result<ReadTierReply>([&](auto callback) {
@@ -127,13 +123,13 @@ TEST_F(ArchiveStatus, StatusReportsFailingWrites) {
   wait_for_problems(testing::IsEmpty());
 }
 
-TEST_F(ArchiveStatus, IdleMergerListsTheArchiveOncePerInterval) {
+TEST_F(ArchiveStatus, IdleMergerListsPacksAndSharedObjectsOncePerInterval) {
   start_and_archive_events();
   simulator_.run_for(1min);
   const size_t initial_count = store_.get_listing_count();
   simulator_.run_for(20 * options_.collect_interval);
   // Every tenth interval also lists the stories with id files.
-  EXPECT_LE(store_.get_listing_count() - initial_count, 23 * scenario_.merger_count);
+  EXPECT_LE(store_.get_listing_count() - initial_count, 43 * scenario_.merger_count);
 }
 
 TEST_F(ArchiveStatus, StatusNamesAMergedFileThatBothHoldersHaveLost) {

@@ -18,7 +18,7 @@ class ArchiveTraffic : public ArchiveCluster {
       append_events(1, kPayloadBytes, false);
       wait_until_archived();
     }
-    wait_until_confirmed();
+    wait_until_archived();
   }
 
   double count_reads_per_byte() const {

@@ -40,7 +40,7 @@ class IdIndexTest : public TierCluster {
   void archive_ids(const std::string& prefix, size_t id_count = 50) {
     append_ids(prefix, id_count);
     append_events();
-    wait_until_confirmed();
+    wait_until_archived();
   }
 
   std::vector<std::string> list_id_files(Host& merger) const {

@@ -39,7 +39,7 @@ class LossStatusTest : public ArchiveCluster {
   auto accept_loss_of_archive_object() {
     start_cluster();
     append_events();
-    wait_until_confirmed();
+    wait_until_archived();
     auto object = objects_.extract(get_object_key());
     accept_reported_loss("*");
     return object;

@@ -13,6 +13,7 @@ class LostManifestSegment : public ArchiveCluster {
   LostManifestSegment() {
     options_.archive_after = 500ms;
     options_.collect_interval = 1h;
+    options_.permanent_pack_bytes = 1;
     start_cluster();
   }
 
@@ -33,7 +34,7 @@ class LostManifestSegment : public ArchiveCluster {
   }
 
   void lose_object(const Extent& extent) {
-    for (const std::string& key : {make_archive_key(extent.file), make_summary_key(extent.file)})
+    for (const std::string& key : {make_archive_key(extent), make_summary_key(extent)})
       ASSERT_EQ(simulator_.get_object_store().get_objects().erase(key), 1);
   }
 
@@ -86,17 +87,6 @@ TEST_F(LostManifestSegment, AcceptingTheLossGivesUpOnlyThatSegment) {
   EXPECT_EQ(get_catalog_record().lost_through, lost.end);
 }
 
-TEST_F(LostManifestSegment, JoinedCopySuppliesItsIds) {
-  archive_segments(3);
-  const Extent lost = get_catalog_record().extents.at(1);
-  archive_segments(kManifestFanOut);
-  lose_object(lost);
-  lose_id_indexes();
-  expect_original_timestamp(2);
-  accept_loss();
-  EXPECT_EQ(get_catalog_record().lost_through, Timestamp());
-}
-
 TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestKeepsItsSegments) {
   archive_segments(kManifestFanOut + 3);
   lose_manifest(1);
@@ -145,7 +135,7 @@ TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestAndASegmentGivesUpOnlyTha
 TEST_F(LostManifestSegment, AcceptingTheLossOfAManifestAndItsLastSegmentGivesUpOnlyThatSegment) {
   archive_segments(kManifestFanOut + 3);
   const Extent manifest = get_catalog_record().extents.at(0);
-  const std::string& object = objects_.at(make_archive_key(manifest.file));
+  const std::string& object = objects_.at(make_archive_key(manifest));
   const Result<Manifest> content =
       decode_manifest(layout_.story.id, object.substr(manifest.bytes.offset, manifest.bytes.size_bytes));
   ASSERT_TRUE(content);

@@ -9,6 +9,7 @@
 #include "schema/merger_peer_messages.h"
 #include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
+#include "merger/files/archive_objects.h"
 
 namespace storylog::simulation {
 namespace {
@@ -96,7 +97,7 @@ TEST_F(Repair, KnownIssueDrainWaitsForHangingArchiveReads) {
   start_cluster();
   simulator_.run_for(10s);
   append_events();
-  wait_until_confirmed();
+  wait_until_archived();
   simulator_.run_for(1min);
   const ChangeNodeRequest request{find_owner().get_name(), NodeChange::kDrain};
   const auto drain_merger = [&] {
@@ -278,13 +279,13 @@ TEST_F(ArchiveTier, DamagedOrMissingObjectIsDataLoss) {
   start_cluster();
   simulator_.run_for(10s);
   append_events();
-  wait_until_confirmed();
+  wait_until_archived();
   std::map<std::string, std::string>& objects = simulator_.get_object_store().get_objects();
   for (const auto damage : {flip_first_bit, truncate_content}) {
     for (auto& [key, content] : objects) damage(content);
     EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
   }
-  std::erase_if(objects, [](const auto& object) { return object.first.starts_with("segments/"); });
+  std::erase_if(objects, [](const auto& object) { return object.first.starts_with("packs/"); });
   EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
 }
 
@@ -298,7 +299,7 @@ TEST_F(ArchiveTier, RetentionDeletesObjectsDespiteStoriesThatNeverExpire) {
   append_events();
   wait_until_archived();
   expect_all_events();
-  const std::string name = format_segment_file_name(get_catalog_record().extents.front().file);
+  const std::string name = make_archive_key(get_catalog_record().extents.front());
   simulator_.run_for(9 * options_.collect_interval);
   EXPECT_TRUE(simulator_.run_until([&] {
     return std::ranges::none_of(simulator_.get_object_store().get_objects(),
@@ -365,7 +366,7 @@ class SharedFiles : public TierCluster {
   size_t measure_stored_bytes() {
     size_t size_bytes = 0;
     const auto add_files = [&](const std::map<std::string, std::string>& files) {
-      for (const auto& [path, content] : files) size_bytes += path.ends_with(".segments") ? content.size() : 0;
+      for (const auto& [path, content] : files) size_bytes += path.ends_with(".segments") || path.ends_with(".pack") ? content.size() : 0;
     };
     add_files(simulator_.get_object_store().get_objects());
     for (Host* merger : list_mergers()) add_files(merger->machine.get_disk().take_snapshot().files);

@@ -14,10 +14,11 @@ TEST_F(MarkerLoss, RestoresMarkersAndIdsAfterLosingEverythingThatIsNew) {
   const Timestamp timestamp = append_ids({"first"}).at(0)->timestamp;
   for (int round = 0; round < 3; ++round) {
     append_events();
-    wait_until_archived();
+    simulator_.run_for(5s);
   }
+  ASSERT_GE(count_archive_objects(), 3);
   objects_.clear();
-  wait_until_confirmed();
+  wait_until_archived();
   remove_id_files();
   restart_nodes();
   expect_all_events(Tier::kArchive);
@@ -39,7 +40,8 @@ TEST_F(MarkerLoss, ReplacesALostMarkerWhoseWriterIsWiped) {
 
 TEST_F(MarkerLoss, RestoresALostMarkerLongBeforeTheGracePeriodEnds) {
   options_.archive_grace = 10min;
-  start_and_archive_events();
+  start_cluster();
+  simulator_.run_for(10s);
   erase_objects("markers/");
   simulator_.run_for(15s);
   EXPECT_THAT(objects_, Contains(testing::Key(testing::StartsWith("markers/"))));
@@ -47,7 +49,6 @@ TEST_F(MarkerLoss, RestoresALostMarkerLongBeforeTheGracePeriodEnds) {
 
 TEST_F(MarkerLoss, DoesNotTakeAnEmptyStoreForTheArchiveAfterTheGracePeriod) {
   start_and_archive_events();
-  wait_until_confirmed();
   objects_.clear();
   simulator_.run_for(15s);
   restart_nodes();

@@ -38,7 +38,7 @@ TEST_F(MetadataOutage, AMergerServesAStoryWhoseRecordItHasNotCached) {
   options_.collect_interval = 1h;
   start_cluster();
   append_events();
-  wait_until_confirmed();
+  wait_until_archived();
   Host& survivor = find_other_merger();
   survivor.process->kill();
   simulator_.run_for(5s);
@@ -65,7 +65,7 @@ TEST_F(MetadataOutage, AMergerFollowsASegmentThatMovedAfterItCachedTheRecord) {
     });
   };
   ASSERT_TRUE(read_page());
-  wait_until_confirmed();
+  wait_until_archived();
   start_outage(survivor);
   const Result<ReadTierReply> reply = read_page();
   ASSERT_TRUE(reply) << reply.error().message;
@@ -130,8 +130,8 @@ TEST_F(MetadataOutage, BuildsOfAStoryWithoutACatalogRecordDoNotRepeatWhileCatalo
 TEST_F(MetadataOutage, AMirroredRecordProvesNoLoss) {
   start_cluster();
   append_events();
-  wait_until_confirmed();
-  const std::string key = make_archive_key(get_catalog_record().extents.at(0).file);
+  wait_until_archived();
+  const std::string key = make_archive_key(get_catalog_record().extents.at(0));
   for (Host* merger : list_mergers()) merger->process->kill();
   simulator_.run_for(5s);
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);

@@ -19,7 +19,7 @@ class StalledMirror : public ArchiveCluster {
 
   // `remove_events` makes the archived events obsolete.
   void expect_delayed_deletion(const Task& remove_events) {
-    wait_until_confirmed();
+    wait_until_archived();
     const std::string key = get_object_key();
     simulator_.run_for(options_.archive_grace);
     set_hung_pool("mirror");

@@ -28,6 +28,7 @@ class Query : public TierCluster {
   Query() {
     options_.archive_after = 500ms;
     options_.collect_interval = 1h;
+    options_.permanent_pack_bytes = 1;
   }
 
   // Each round has its own runs, and the run "long". Every third id is generated.
@@ -167,6 +168,16 @@ TEST_F(Query, SelectsExactlyAcrossManifests) {
   expect_exact_selections();
 }
 
+TEST_F(Query, SelectsExactlyInJoinedPacks) {
+  options_.permanent_pack_bytes = MergerOptions().permanent_pack_bytes;
+  start_cluster();
+  archive_rounds(20, 20, 100);
+  archive_rounds(20, 200, kKiB);
+  ASSERT_EQ(get_catalog_record().extents.at(1).pack_generation, 2);
+  append_round(20, 100);
+  expect_exact_selections();
+}
+
 TEST_F(Query, SelectsExactlyWhenSlowDisksDivideThePlan) {
   scenario_.has_archive = false;
   start_cluster();
@@ -204,6 +215,7 @@ TEST_F(Query, ReadsLittleOfALongStory) {
 
 TEST_F(Query, ReadsALowRateStoryWithFewerRequestsThanItHasSegments) {
   constexpr size_t kSegmentCount = 130;
+  options_.permanent_pack_bytes = MergerOptions().permanent_pack_bytes;
   start_cluster();
   archive_rounds(kSegmentCount, 40, kKiB);
   restart_mergers();
@@ -212,12 +224,12 @@ TEST_F(Query, ReadsALowRateStoryWithFewerRequestsThanItHasSegments) {
   EXPECT_LT(outcome.read_count, kSegmentCount / 2);
 }
 
-TEST_F(Query, ReadsTheOriginalsOfALostJoinedCopy) {
+TEST_F(Query, ReadsALostManifestFromItsSummary) {
   start_cluster();
   archive_rounds(20, 20, 100);
   const Extent manifest = get_catalog_record().extents.at(0);
   ASSERT_EQ(manifest.level, 1);
-  simulator_.get_object_store().get_objects().erase(make_archive_key(manifest.file));
+  simulator_.get_object_store().get_objects().erase(make_archive_key(manifest));
   restart_mergers();
   expect_exact_selections();
 }
@@ -228,7 +240,7 @@ TEST_F(Query, EverySelectionReportsAllRecordedLostRangesInsideManifests) {
   std::vector<testing::Matcher<LostRange>> expected_ranges;
   for (const size_t index : {1, 3}) {
     const Extent lost = get_catalog_record().extents.at(index);
-    for (const std::string& key : {make_archive_key(lost.file), make_summary_key(lost.file)})
+    for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)})
       simulator_.get_object_store().get_objects().erase(key);
     std::erase_if(events_, [&](const auto& event) { return TimeRange{lost.start, lost.end}.contains(event.first); });
     expected_ranges.emplace_back(testing::FieldsAre(kStoryPath, lost.start, lost.end));
@@ -256,7 +268,7 @@ TEST_F(Query, SkipLostListsALostObjectAndReturnsTheOtherEvents) {
   start_cluster();
   archive_rounds(3, 20, 100);
   const Extent lost = get_catalog_record().extents.at(1);
-  simulator_.get_object_store().get_objects().erase(make_archive_key(lost.file));
+  simulator_.get_object_store().get_objects().erase(make_archive_key(lost));
   restart_mergers();
   ASSERT_GT(std::erase_if(events_,
                           [&](const auto& event) {
@@ -280,7 +292,7 @@ TEST_F(Query, LastWithSkipLostDoesNotCountTheEventsOfADamagedBlock) {
   archive_rounds(3, 20, 100);
   // The segment's index remains intact, and still lists the block's 20 events.
   const Extent damaged = get_catalog_record().extents.at(1);
-  std::string& object = simulator_.get_object_store().get_objects().at(make_archive_key(damaged.file));
+  std::string& object = simulator_.get_object_store().get_objects().at(make_archive_key(damaged));
   object.at(damaged.bytes.offset + damaged.bytes.size_bytes / 4) ^= 1;
   restart_mergers();
   const TimeRange lost_range{damaged.start, damaged.end};
@@ -300,7 +312,7 @@ TEST_F(Query, LatestWithSkipLostReturnsTheLastSurvivingEventOfARun) {
   archive_rounds(3, 200, kKiB);
   // The segment's run table remains intact, and still names the last event of the run "long".
   const Extent damaged = get_catalog_record().extents.back();
-  std::string& object = simulator_.get_object_store().get_objects().at(make_archive_key(damaged.file));
+  std::string& object = simulator_.get_object_store().get_objects().at(make_archive_key(damaged));
   object.at(damaged.bytes.offset + 100) ^= 1;
   object.at(damaged.bytes.offset + damaged.bytes.size_bytes / 2) ^= 1;
   restart_mergers();
@@ -322,7 +334,7 @@ TEST_F(Query, LastWithSkipLostReplacesEventsThatAreLostDuringTheReplay) {
   const uint64_t counted_bytes = store.get_read_bytes() + 2 * lost.bytes.size_bytes;
   const std::function<void()> remove_counted_object = [&] {
     if (store.get_read_bytes() < counted_bytes) return simulator_.schedule_task(10us, remove_counted_object);
-    store.get_objects().erase(make_archive_key(lost.file));
+    store.get_objects().erase(make_archive_key(lost));
   };
   remove_counted_object();
   const ReplayOutcome outcome = run_replay(options);

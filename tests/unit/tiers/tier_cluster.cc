@@ -8,10 +8,9 @@
 namespace storylog::simulation {
 namespace {
 
-constexpr std::string_view kUploadDirectory = "/data/uploads/";
-
 bool is_segment_file(const std::pair<const std::string, std::string>& file) {
-  return file.first.ends_with(".segments") && !file.first.starts_with(kUploadDirectory);
+  return (file.first.ends_with(".segments") && !file.first.starts_with("/data/uploads/")) ||
+         file.first.ends_with(".pack");
 }
 
 }  // namespace
@@ -19,7 +18,7 @@ bool is_segment_file(const std::pair<const std::string, std::string>& file) {
 TierCluster::TierCluster() {
   scenario_.node_options.data_directory = "/data";
   options_ = {
-      .merge_after = 500ms, .archive_after = 2s, .archive_grace = 5s, .repair_after = 5s, .collect_interval = 5s};
+      .merge_after = 500ms, .archive_after = 2s, .archive_grace = 1s, .repair_after = 5s, .collect_interval = 5s};
 }
 
 void TierCluster::start_cluster(const StorySettings& settings) {
@@ -93,15 +92,7 @@ void TierCluster::wait_until_merged() {
 
 void TierCluster::wait_until_archived() {
   for (int attempt = 0; get_archived_through(get_catalog_record()) < end_ || count_merged_files() > 0; ++attempt) {
-    ASSERT_LT(attempt, 120);
-    simulator_.run_for(500ms);
-  }
-}
-
-void TierCluster::wait_until_confirmed() {
-  wait_until_archived();
-  for (int attempt = 0; count_upload_copies() > 0; ++attempt) {
-    ASSERT_LT(attempt, 600);
+    ASSERT_LT(attempt * 500ms, 1min + 2 * options_.archive_grace);
     simulator_.run_for(500ms);
   }
 }
@@ -129,15 +120,6 @@ size_t TierCluster::count_merged_files() {
   size_t file_count = 0;
   for (Host* merger : list_mergers()) {
     file_count += std::ranges::count_if(merger->machine.get_disk().take_snapshot().files, is_segment_file);
-  }
-  return file_count;
-}
-
-size_t TierCluster::count_upload_copies() {
-  size_t file_count = 0;
-  for (Host* merger : list_mergers()) {
-    file_count += std::ranges::count_if(merger->machine.get_disk().take_snapshot().files,
-                                        [](const auto& file) { return file.first.starts_with(kUploadDirectory); });
   }
   return file_count;
 }

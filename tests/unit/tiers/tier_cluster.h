@@ -39,8 +39,6 @@ class TierCluster : public testing::Test {
   void wait_until_merged();
   // Returns once the events are in the archive and the mergers have removed their files.
   void wait_until_archived();
-  // Returns once the mergers have removed their upload copies too.
-  void wait_until_confirmed();
 
   std::vector<Host*> list_mergers();
   // Returns the merger that owned the story when it was created.
@@ -48,7 +46,6 @@ class TierCluster : public testing::Test {
   // Returns the mergers that store the story's first extent.
   std::vector<Host*> list_holders();
   size_t count_merged_files();
-  size_t count_upload_copies();
   size_t count_archive_objects();
   // Kills the process, and applies `damage` to each of its segment files before it restarts.
   static void damage_files(Host& merger, const std::function<void(std::string&)>& damage);

@@ -1,0 +1,129 @@
+// Segments that go from the keepers to the archive, because mergers on two machines are not available.
+#include "simulation/harness/metadata_loss.h"
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class DirectUpload : public ArchiveCluster {
+ protected:
+  // Returns the key of the next shared object.
+  std::string wait_for_upload() {
+    const auto is_new_segment = [old_objects = objects_](const auto& object) {
+      return object.first.starts_with("segments/") && !old_objects.contains(object.first);
+    };
+    EXPECT_TRUE(simulator_.run_until([&] { return std::ranges::any_of(objects_, is_new_segment); }));
+    return std::ranges::find_if(objects_, is_new_segment)->first;
+  }
+};
+
+TEST_F(DirectUpload, ALostObjectIsBuiltAgainFromTheKeepersAndThenPacked) {
+  scenario_.merger_count = 1;
+  start_cluster();
+  simulator_.run_for(10s);
+  append_events();
+  objects_.erase(wait_for_upload());
+  wait_until_archived();
+  expect_all_events(Tier::kArchive);
+
+  const auto is_shared = [](const auto& object) { return object.first.starts_with("segments/"); };
+  EXPECT_TRUE(simulator_.run_until([&] { return std::ranges::none_of(objects_, is_shared); }));
+  EXPECT_TRUE(get_catalog_record().extents.at(0).is_pack());
+  restart_nodes();
+  expect_all_events(Tier::kArchive);
+}
+
+TEST_F(DirectUpload, SurvivesTheLossOfNewObjectsAndOfTheirUploader) {
+  scenario_.merger_count = 2;
+  options_.archive_after = 5s;
+  options_.archive_grace = 1min;
+  start_cluster();
+  simulator_.run_for(90s);
+  const auto synced_objects = objects_;
+  append_events();  // These are on both mergers, and the later ones go from the keepers to the archive.
+  wait_until_merged();
+  const std::vector<Host*> mergers = list_mergers();
+  mergers[0]->process->pause();
+  append_events();
+  simulator_.run_for(40s);
+  ASSERT_GE(objects_.size(), synced_objects.size() + 4);
+  mergers[1]->machine.kill_processes();
+  mergers[1]->machine.get_disk().wipe();
+  objects_ = synced_objects;
+  mergers[0]->process->resume();
+  simulator_.run_for(5s);
+  expect_all_events();
+  wait_until_archived();
+  expect_all_events(Tier::kArchive);
+}
+
+// The recovery cannot tell whether the keepers have trimmed the events of the object, which they have not.
+TEST_F(DirectUpload, RecoveryWithoutACoordinatorMirrorPublishesNoUnconfirmedObject) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1min;
+  options_.archive_after = 1h;
+  start_cluster();
+  simulator_.run_for(90s);
+  MetadataLoss loss(simulator_, *cluster_);
+  for (const bool is_object_damaged : {true, false}) {
+    append_events();
+    const std::string key = wait_for_upload();
+
+    // One machine has the uploader and the coordinator's mirror.
+    for (Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kMerger && host.role != NodeRole::kCoordinator) continue;
+      host.machine.kill_processes();
+      host.machine.get_disk().wipe();
+    }
+    loss.destroy_metadata(10ms, true);
+    simulator_.run_for(40s);
+    if (is_object_damaged) objects_.at(key).front() ^= 1;
+    ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }));
+    simulator_.run_for(3min);
+    EXPECT_EQ(make_archive_key(get_catalog_record().extents.back()) == key, !is_object_damaged);
+    expect_all_events();
+  }
+}
+
+TEST_F(DirectUpload, ARangeIsPublishedAfterItsGracePeriodOrOnceASecondMergerReturns) {
+  scenario_.merger_count = 2;
+  options_.archive_grace = 1min;
+  start_and_archive_events();
+  Host& absent_merger = *list_mergers().front();
+  absent_merger.process->pause();
+  simulator_.run_for(10s);
+  // The grace periods of successive uploads overlap.
+  std::vector<Timestamp> ends;
+  for (int round = 0; round < 30; ++round) {
+    append_events();
+    ends.push_back(end_);
+    simulator_.run_for(5s);
+    if (round < 13) continue;
+    ASSERT_GE(get_catalog_record().merged_through, ends[round - 13]);
+    ASSERT_LT(get_catalog_record().merged_through, ends[round - 10]);
+  }
+  absent_merger.process->resume();
+  EXPECT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through >= end_; }, 10s));
+  expect_all_events();
+}
+
+TEST_F(DirectUpload, LaterUploadsAreNotRepeatedWhileAnEarlierOneIsBuiltAgain) {
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1min;
+  start_cluster();
+  simulator_.run_for(90s);
+  const auto old_objects = objects_;
+  append_events();
+  simulator_.run_for(3s);
+  for (auto& [key, content] : objects_) {
+    if (key.starts_with("segments/") && !old_objects.contains(key)) content.front() ^= 1;
+  }
+  append_events();
+  simulator_.run_for(100s);
+  ASSERT_EQ(get_catalog_record().merged_through, Timestamp());
+  EXPECT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through >= end_; }, 25s));
+  expect_all_events(Tier::kArchive);
+}
+
+}  // namespace
+}  // namespace storylog::simulation

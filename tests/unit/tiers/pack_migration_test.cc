@@ -1,0 +1,235 @@
+// The shared objects, manifests and upload copies of earlier releases become packs.
+#include "client/admin_operations.h"
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/catalog_storage.h"
+#include "merger/files/pack_objects.h"
+#include "metadata/keys.h"
+#include "schema/admin_messages.h"
+#include "storage/segment/segment_reader.h"
+#include "storage/segment/segment_writer.h"
+#include "support/rewritten_objects.h"
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+// Starts with a story as release 0.4.0 archived it, and with stopped mergers. Each segment is in an object of its own.
+// Its record has a manifest of two manifests, the first with a joined copy; then a third manifest, and two segments.
+class PackMigration : public ArchiveCluster {
+ protected:
+  static constexpr size_t kSegmentsPerManifest = 4;
+
+  void SetUp() override {
+    options_.archive_after = 1h;
+    start_cluster();
+    simulator_.run_for(5s);
+    for (size_t index = 0; index < 3 * kSegmentsPerManifest + 2; ++index) {
+      append_events(5, kKiB, false);
+      wait_until_merged();
+    }
+    stop_mergers();
+    for (const Extent& merged : get_catalog_record().extents) move_to_shared_object(merged);
+    const auto get_segments = [&](size_t index) {
+      return std::span(segments_).subspan(index * kSegmentsPerManifest, kSegmentsPerManifest);
+    };
+    joining_manifest_ = store_manifest(get_segments(0), true);
+    const std::array children = {joining_manifest_, store_manifest(get_segments(1))};
+    write_record({store_manifest(children), store_manifest(get_segments(2)), segments_.end()[-2], segments_.back()});
+    store_.write_back();
+    options_.archive_after = 2s;
+  }
+
+  void stop_mergers() {
+    for (Host* merger : list_mergers()) {
+      merger->machine.kill_processes();
+      merger->restart_time = Timestamp::max();
+    }
+  }
+
+  void start_mergers() {
+    for (Host* merger : list_mergers()) merger->restart_time = simulator_.get_time();
+    simulator_.run_for(3s);
+  }
+
+  Extent store_shared_object(SegmentFileDraft draft) {
+    draft.finish_content();
+    assign_location(draft.table, SegmentFileId{++last_file_}, {});
+    const EncodedUpload upload = encode_upload(std::move(draft));
+    EXPECT_TRUE(write_upload(store_, upload));
+    return upload.table.entries.back().extent;
+  }
+
+  void move_to_shared_object(const Extent& merged) {
+    const std::string path = "/data/segments/" + format_segment_file_name(merged.file);
+    std::string bytes;
+    for (Host* merger : list_mergers()) {
+      DiskImage image = merger->machine.get_disk().take_snapshot();
+      if (const auto file = image.files.extract(path)) bytes = get_section(file.mapped(), merged.bytes);
+      merger->machine.get_disk().restore_snapshot(image);
+    }
+    SegmentFileDraft draft{.table = {.stories = {layout_.story}}};
+    draft.add_segment(contents_.emplace_back(*verify_segment(bytes, layout_.story.id, merged)), merged.file);
+    segments_.push_back(store_shared_object(std::move(draft)));
+  }
+
+  Extent store_manifest(std::span<const Extent> extents, bool joins_first_segments = false) {
+    SegmentFileDraft draft;
+    Manifest manifest{layout_.story.id, {extents.begin(), extents.end()}};
+    if (joins_first_segments) {
+      draft.add_segment(concatenate_segments(std::span(contents_).first(extents.size())));
+      manifest.joined_copy = draft.table.entries.back().extent;
+    }
+    draft.add_manifest(manifest);
+    return store_shared_object(std::move(draft));
+  }
+
+  void write_record(std::vector<Extent> extents) {
+    const StoryId story = layout_.story.id;
+    SimulatedMetadata& metadata = simulator_.get_metadata();
+    const CatalogVersion version = *decode_catalog_listing(story, metadata.list_keys(make_catalog_key(story)));
+    CatalogRecord record = *version.record;
+    record.extents = std::move(extents);
+    ASSERT_TRUE(metadata.commit_transaction(make_catalog_write(story, version, record).transaction));
+  }
+
+  void add_upload_copy(const Extent& extent) {
+    SimulatedDisk& disk = list_mergers().front()->machine.get_disk();
+    DiskImage image = disk.take_snapshot();
+    image.directories.insert("/data/uploads");
+    image.files["/data/uploads/" + format_segment_file_name(extent.file)] = objects_.at(make_archive_key(extent));
+    disk.restore_snapshot(image);
+  }
+
+  size_t count_upload_copies() {
+    return list_mergers().front()->machine.get_disk().list_directory("/data/uploads").size();
+  }
+
+  void lose_object(const Extent& extent) {
+    for (const std::string& key : {make_archive_key(extent), make_summary_key(extent)}) ASSERT_EQ(objects_.erase(key), 1);
+  }
+
+  size_t count_old_objects() {
+    return std::ranges::count_if(objects_, [](const auto& object) {
+      const std::string& key = object.first;
+      return key.starts_with("segments/") || key.starts_with("summaries/") || key.starts_with("rewritten/");
+    });
+  }
+
+  void expect_complete_migration() {
+    EXPECT_TRUE(simulator_.run_until([&] { return count_old_objects() == 0; }, 5min));
+    EXPECT_TRUE(std::ranges::all_of(get_catalog_record().extents, &Extent::is_pack));
+    remove_id_files();
+    restart_nodes();
+    expect_all_events(Tier::kArchive);
+    const EventView event = decode_event_record(expected_records_.data());
+    EXPECT_EQ(append_ids({std::string(event.operation_id)}).at(0).error().code, ErrorCode::kOperationIdConflict);
+  }
+
+  std::vector<Extent> segments_;
+  std::vector<EncodedSegment> contents_;  // Indexed like `segments_`.
+  Extent joining_manifest_;
+  uint64_t last_file_ = 0;
+};
+
+TEST_F(PackMigration, AnIdleStoryIsReadableThroughoutItsMigration) {
+  options_.collect_interval = 20s;
+  start_mergers();
+  const uint64_t initial_count = get_coverage_counts().at("merger.joined_copy_read");
+  for (int round = 0; count_old_objects() > 0; ++round) {
+    ASSERT_LT(round, 1000);
+    expect_all_events(Tier::kArchive);
+    simulator_.run_for(200ms);
+  }
+  EXPECT_GT(get_coverage_counts().at("merger.joined_copy_read"), initial_count);
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, ContinuesAfterCrashesAndPowerLossesAtRandomTimes) {
+  options_.collect_interval = 500ms;
+  options_.permanent_pack_bytes = 8 * kKiB;
+  start_mergers();
+  SeededRandom& random = simulator_.get_random();
+  for (int round = 0; round < 60; ++round) {
+    if (round % 4 == 0) append_events(1);
+    list_mergers().at(random.draw_integer(0, 2))->machine.cut_power();
+    store_.cut_power();
+    simulator_.run_for(random.draw_duration({0ms, 1500ms}));
+  }
+  wait_until_archived();
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, PacksARewrittenObject) {
+  SegmentFileDraft draft;
+  draft.add_segment(encode_segment(StoryId{1}, {}, Timestamp(1s), {}, ""));
+  draft.add_segment(contents_.back());
+  const Extent extent = store_shared_object(std::move(draft));
+  const ArchiveObject object{extent.file, make_archive_key(extent), objects_.at(make_archive_key(extent)).size()};
+  ASSERT_TRUE(finish_rewrite(store_, object, *rewrite_archive_object(store_, object, {{layout_.story.id, extent}}, 1)));
+  std::vector<Extent> extents = get_catalog_record().extents;
+  extents.back() = extent;
+  write_record(extents);
+  start_mergers();
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, AJoinedCopyReplacesItsLostOriginal) {
+  lose_object(segments_[1]);
+  remove_id_files();
+  start_mergers();
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, TheOriginalsReplaceADamagedJoinedCopy) {
+  objects_.at(make_archive_key(joining_manifest_)).front() ^= 1;
+  start_mergers();
+  expect_all_events();
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, ALostSegmentDelaysNoOtherAndIsPackedOnceItIsRestored) {
+  const std::string key = make_archive_key(segments_[5]);
+  const std::string content = objects_.extract(key).mapped();
+  start_mergers();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_old_objects() == 1; }, 5min));
+  EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+  objects_[key] = content;
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, TheSegmentsOfALostManifestStayUntilItsLossIsAccepted) {
+  lose_object(get_catalog_record().extents.at(1));
+  start_mergers();
+  simulator_.run_for(2min);
+  EXPECT_EQ(count_old_objects(), 2 * kSegmentsPerManifest);
+  ASSERT_TRUE(wait_for_result<AcceptStoryLossRequest::Reply>(
+      [&](auto callback) { session_->call_coordinator(AcceptStoryLossRequest{kStoryPath}, 1min, callback); }));
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, AnUploadCopyIsTheSourceOfALostObject) {
+  options_.collect_interval = 20s;
+  options_.archive_grace = 10s;
+  add_upload_copy(segments_[6]);
+  add_upload_copy(segments_.back());
+  start_mergers();
+  lose_object(segments_[6]);
+  expect_all_events();
+  EXPECT_EQ(count_upload_copies(), 2);
+  wait_for_problems(testing::Contains(testing::HasSubstr("last copies of 1 lost archive objects")));
+  EXPECT_EQ(count_upload_copies(), 1);
+  EXPECT_TRUE(simulator_.run_until([&] { return count_upload_copies() == 0; }, 5min));
+  expect_complete_migration();
+  wait_for_problems(testing::IsEmpty());
+}
+
+TEST_F(PackMigration, DeletingAStoryDeletesItsSharedObjects) {
+  options_.archive_after = 1h;
+  start_mergers();
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) { delete_story(*session_, kStoryPath, 10s, callback); }));
+  EXPECT_TRUE(simulator_.run_until([&] { return count_old_objects() == 0; }));
+}
+
+}  // namespace
+}  // namespace storylog::simulation
