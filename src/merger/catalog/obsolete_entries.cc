@@ -34,16 +34,6 @@ bool is_expired_or_packed(const SegmentFileEntry& entry, const CatalogRecord& re
   return !entry.extent.is_pack() && !extents.empty() && extents.front().is_pack();
 }
 
-void check_entry(Tiers& tiers, const SegmentFileEntry& entry, const ObsoleteCallback& callback) {
-  tiers.catalog.read_record(entry.story, Freshness::kCurrent, [=, &tiers](const Result<CatalogRecordPointer>& record) {
-    if (!record) return callback(record.error());
-    classify_entry(tiers, entry, *record, [callback](const Result<SegmentState>& state) {
-      if (!state) return callback(state.error());
-      callback(*state == SegmentState::kObsolete);
-    });
-  });
-}
-
 }  // namespace
 
 void classify_entry(Tiers& tiers, const SegmentFileEntry& entry, const CatalogRecordPointer& record,
@@ -55,6 +45,12 @@ void classify_entry(Tiers& tiers, const SegmentFileEntry& entry, const CatalogRe
   search_entry(tiers, entry, record, record->extents, post_state);
 }
 
+void read_entry_state(Tiers& tiers, const SegmentFileEntry& entry, const Callback<SegmentState>& callback) {
+  tiers.catalog.read_record(entry.story, Freshness::kCurrent, [=, &tiers](const Result<CatalogRecordPointer>& record) {
+    record ? classify_entry(tiers, entry, *record, callback) : callback(record.error());
+  });
+}
+
 void check_obsolete(Tiers& tiers, std::vector<SegmentFileEntry> entries, const ObsoleteCallback& callback) {
   // Manifests come first: the expansion of a live one can publish its joined copy, which is in the same file.
   std::ranges::stable_sort(entries, std::greater(), [](const SegmentFileEntry& entry) { return entry.extent.level; });
@@ -64,8 +60,8 @@ void check_obsolete(Tiers& tiers, std::vector<SegmentFileEntry> entries, const O
     if (!*are_all_obsolete || !**are_all_obsolete) return on_done();
     const CatalogRecordPointer cached = tiers.catalog.find_cached_record(entries[index].story);
     if (cached && is_expired_or_packed(entries[index], *cached)) return on_done();
-    check_entry(tiers, entries[index], [are_all_obsolete, on_done](const Result<bool>& is_obsolete) {
-      *are_all_obsolete = is_obsolete;
+    read_entry_state(tiers, entries[index], [are_all_obsolete, on_done](const Result<SegmentState>& state) {
+      *are_all_obsolete = state ? Result<bool>(*state == SegmentState::kObsolete) : state.error();
       on_done();
     });
   };

@@ -20,6 +20,9 @@ inline bool is_expired(const SegmentFileEntry& entry, const CatalogRecord& recor
 void classify_entry(Tiers& tiers, const SegmentFileEntry& entry, const CatalogRecordPointer& record,
                     const Callback<SegmentState>& callback);
 
+// Like classify_entry, with the current record.
+void read_entry_state(Tiers& tiers, const SegmentFileEntry& entry, const Callback<SegmentState>& callback);
+
 // Yields true if the current catalog proves each of `entries` obsolete.
 void check_obsolete(Tiers& tiers, std::vector<SegmentFileEntry> entries, const ObsoleteCallback& callback);
 

@@ -213,19 +213,20 @@ void ArchiveScrubber::handle_result(Check check, const Result<void>& result, Che
 
 // The collector cannot read the table of a lost object, so nothing else applies the expiry of its entries.
 void ArchiveScrubber::review_failure(const SegmentFileEntry& entry, const Error& cause) {
-  const auto on_checked = [this, entry, cause](const Result<bool>& is_obsolete) {
-    if (!is_obsolete) {  // The file may have been moved or deleted on purpose. The check is repeated.
-      set_read_failure(entry, "cannot read the catalog: " + is_obsolete.error().message);
+  const auto on_checked = [this, entry, cause](const Result<SegmentState>& state) {
+    if (!state) {  // The file may have been moved or deleted on purpose. The check is repeated.
+      set_read_failure(entry, "cannot read the catalog: " + state.error().message);
       return finish_check(entry.extent.bytes.size_bytes);
     }
-    if (!*is_obsolete && cause.code == ErrorCode::kDataLoss) return add_loss(entry);
-    set_read_failure(entry, *is_obsolete ? "" : cause.message);
-    if (*is_obsolete && remove_loss(entry) && entry.extent.is_archived() && !entry.extent.is_pack())
+    const bool is_obsolete = *state != SegmentState::kLive;  // It was published, so it is not pending.
+    if (!is_obsolete && cause.code == ErrorCode::kDataLoss) return add_loss(entry);
+    set_read_failure(entry, is_obsolete ? "" : cause.message);
+    if (is_obsolete && remove_loss(entry) && entry.extent.is_archived() && !entry.extent.is_pack())
       collector_.collect_lost_file(entry.extent.file);
     finish_check(entry.extent.bytes.size_bytes);
   };
   apply_expiry(tiers_, {entry},
-               [=, this](const Retentions& /*retentions*/) { check_obsolete(tiers_, {entry}, on_checked); });
+               [=, this](const Retentions& /*retentions*/) { read_entry_state(tiers_, entry, on_checked); });
 }
 
 void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {

@@ -13,10 +13,11 @@ class ArchiveTraffic : public ArchiveCluster {
   void archive_events() {
     options_.archive_after = 10ms;
     options_.collect_interval = MergerOptions().collect_interval;
+    options_.permanent_pack_bytes = kPayloadBytes;
     start_cluster();
     for (size_t index = 0; index < kEventCount; ++index) {
       append_events(1, kPayloadBytes, false);
-      wait_until_archived();
+      simulator_.run_for(2s);
     }
     wait_until_archived();
   }

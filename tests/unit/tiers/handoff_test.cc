@@ -63,6 +63,7 @@ TEST_F(Handoff, ScanRepeatsNoEventAfterItsSegmentIsJoinedWithTheNext) {
   wait_until_archived();
   ASSERT_EQ(get_catalog_record().extents.size(), 1);
   ASSERT_TRUE(wait_for_result<ReadTierReply>(read_page));
+  EXPECT_EQ(records.size(), expected_records_.size());
   EXPECT_TRUE(records == expected_records_);
 }
 
@@ -99,6 +100,7 @@ TEST_F(Handoff, SpreadsAHotStoryOverMergers) {
 TEST_F(Handoff, ManifestsKeepTheRecordShort) {
   options_.merge_after = 100ms;
   options_.archive_after = 0s;
+  options_.permanent_pack_bytes = 1;
   start_cluster();
   for (int round = 0; round < 100; ++round) {
     append_events(2);
@@ -222,7 +224,7 @@ TEST_P(HandoffStep, PausedOwnerIsReplacedAndResumesHarmlessly) {
 
 INSTANTIATE_TEST_SUITE_P(, HandoffStep,
                          testing::Values("pending_ranges_read", "copy_received", "copy_synced", "publish_started",
-                                         "publish_finished", "trim_sent", "move_sources_read", "move_stored",
+                                         "publish_finished", "trim_sent", "pack_sources_read", "pack_uploaded", "upload_confirmed", "pack_publish_finished",
                                          "file_discarded"),
                          [](const auto& info) { return std::string(info.param); });
 

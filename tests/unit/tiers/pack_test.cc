@@ -164,15 +164,15 @@ TEST_F(Packs, AnotherMergerBuildsWhileTheUploadsOfTheHolderHang) {
   expect_all_events(Tier::kArchive);
 }
 
-TEST_F(Packs, TheLastMergerPacksItsFilesWhileItDrains) {
+TEST_F(Packs, ADrainThatLeavesOneMergerPacksItsFilesAtOnce) {
   scenario_.merger_count = 2;
   options_.archive_after = 1h;
   start_cluster();
   append_events();
   wait_until_merged();
-  ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
-    change_node(*session_, {find_owner().get_name(), NodeChange::kRemove}, 1min, callback);
-  }));
+  const Result<void> drained = wait_for_result<void>(
+      [&](auto callback) { change_node(*session_, {find_owner().get_name(), NodeChange::kDrain}, 1min, callback); });
+  ASSERT_TRUE(drained) << drained.error().message;
   expect_all_events(Tier::kArchive);
 }
 
