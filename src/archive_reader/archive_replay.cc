@@ -26,6 +26,7 @@ class ArchivePlanner {
     if (auto resolved = resolve_range(end, wall_time); !resolved) return resolved.error();
     scan_ = std::make_unique<ArchiveScan>(store_, start_, end_, ArchiveScan::kDefaultBufferedBytes, selection,
                                           options_.skip_lost);
+    scan_->set_reloader(reloader_);
     for (const std::string& path : paths_) {
       if (auto added = add_story(stories_.at(path), /*is_named=*/true); !added) return added.error();
       if (!is_registry_path(path)) continue;
@@ -43,9 +44,10 @@ class ArchivePlanner {
 
  private:
   Result<void> load_stories(bool accepts_unverified_history) {
-    Result<ArchiveContent> content =
-        load_archive_content(store_, {{paths_.begin(), paths_.end()}, {}, accepts_unverified_history});
+    const ContentRequest request{{paths_.begin(), paths_.end()}, {}, accepts_unverified_history};
+    Result<ArchiveContent> content = load_archive_content(store_, request);
     if (!content) return content.error();
+    reloader_ = std::make_shared<StoryReloader>(store_, request, content->mirror_position);
     known_through_ = content->known_through;
     unknown_ranges_ = std::move(content->unknown_ranges);
     for (ArchivedStory& story : content->stories) {
@@ -96,6 +98,7 @@ class ArchivePlanner {
   // Advances `applied_through` to the end of the registry, or to its next lost range.
   Result<void> apply_registry_entries(const ArchivedStory& registry, Timestamp& applied_through) {
     ArchiveScan scan(store_, applied_through, registry.catalog.merged_through);
+    scan.set_reloader(reloader_);
     scan.add_story(registry, applied_through, {}, registry.catalog.merged_through);
     for (Result<EventBatch> batch = EventBatch(); !batch->verdict;) {
       batch = scan.read_batch();
@@ -297,6 +300,7 @@ class ArchivePlanner {
   Timestamp known_through_;
   Timestamp start_;
   Timestamp end_;
+  std::shared_ptr<StoryReloader> reloader_;
   std::unique_ptr<ArchiveScan> scan_;
 };
 

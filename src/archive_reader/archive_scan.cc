@@ -24,7 +24,7 @@ ArchiveScan::ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, siz
 
 void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter,
                             Timestamp complete_through) {
-  if (skips_lost_) queries_.push_back({story, start, filter, complete_through});
+  if (skips_lost_ && selector_.get_selection().mode != SelectionMode::kAll) queries_.push_back({story, start, filter, complete_through});
   if (start >= end_) {
     // An empty range has no events, but its verdict still states a time below which the story is final.
     if (complete_through >= end_) return;
@@ -55,6 +55,7 @@ void ArchiveScan::start_repetition(const Verdict& verdict) {
   selector_ = EventSelector(selector_.get_selection(), kPageBytes);
   repetition_ =
       std::make_unique<ArchiveScan>(store_, verdict.start, end_, usage_.max_buffered_bytes, EventSelection(), true);
+  repetition_->set_reloader(reloader_);
   for (const std::string& path : verdict.skipped_stories) repetition_->add_skipped_story(path);
   for (const LostRange& range : verdict.lost_ranges) repetition_->add_lost_range(range);
   for (const StoryQuery& query : queries_)
@@ -81,7 +82,14 @@ Result<EventBatch> ArchiveScan::read_unselected_batch() {
       fetch_pages(sources);
       continue;
     }
-    if (!skips_lost_ || status.error().lost_ranges.empty()) return status.error();
+    if (status.error().lost_ranges.empty()) return status.error();
+    const Result<bool> is_relocated = reloader_ ? sources.front()->relocate_lost_range(*reloader_) : false;
+    if (!is_relocated) return is_relocated.error();
+    if (*is_relocated) {
+      remove_if_exhausted(*sources.front());
+      continue;
+    }
+    if (!skips_lost_) return status.error();
     add_lost_range(status.error().lost_ranges.front());
     sources.front()->skip_lost_range();
     remove_if_exhausted(*sources.front());

@@ -17,9 +17,10 @@ class ArchiveScan {
   ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, size_t max_buffered_bytes = kDefaultBufferedBytes,
               const EventSelection& selection = {}, bool skips_lost = false);
 
-  // Adds the events from `start` on. The archive has all of them below `complete_through`. `story` must outlive
-  // the scan.
+  // Adds the events from `start` on. The archive has all of them below `complete_through`.
   void add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter, Timestamp complete_through);
+  // Without it, every missing object is lost.
+  void set_reloader(std::shared_ptr<StoryReloader> reloader) { reloader_ = std::move(reloader); }
   void add_skipped_story(const std::string& story_path) { tracker_.add_skipped_story(story_path); }
   void add_lost_range(const LostRange& range) { tracker_.add_lost_range(range); }
 
@@ -28,7 +29,7 @@ class ArchiveScan {
 
  private:
   struct StoryQuery {
-    const ArchivedStory& story;
+    ArchivedStory story;
     Timestamp start;
     EventFilter filter;
     Timestamp complete_through;
@@ -45,6 +46,7 @@ class ArchiveScan {
   ObjectStore& store_;
   const Timestamp end_;
   const bool skips_lost_;
+  std::shared_ptr<StoryReloader> reloader_;
   EventSelector selector_;
   VerdictTracker tracker_;
   ReadUsage usage_;

@@ -52,7 +52,7 @@ ArchiveSource::Steps ArchiveSource::list_extent_steps(std::span<const Extent> ex
 }
 
 Result<std::string> ArchiveSource::read_ranges(Step& step, std::vector<ByteRange> ranges) const {
-  return read_archived_ranges(store_, step.extent.file, convert_to_file_ranges(step.extent, std::move(ranges)),
+  return read_archived_ranges(store_, step.extent, convert_to_file_ranges(step.extent, std::move(ranges)),
                               step.rewritten_file);
 }
 
@@ -223,6 +223,30 @@ void ArchiveSource::append_pages(size_t max_bytes) {
   record_progress({steps_.empty() ? complete_through_ : steps_.front().start}, complete_through_);
   if (steps_.empty() && !has_fetched_all()) abandon_remainder();
   query_.start = get_fetch_position();
+}
+
+Result<bool> ArchiveSource::relocate_lost_range(StoryReloader& reloader) {
+  const Extent missing = steps_.front().extent;
+  if (!missing.file || missing.is_lost || std::exchange(relocated_file_, missing.file) == missing.file) return false;
+  const Result<const ArchivedStory*> story = reloader.reload_story(story_);
+  if (!story || *story == nullptr) return story ? Result<bool>(false) : story.error();
+  const CatalogRecord& catalog = (*story)->catalog;
+  if ((*story)->record.state >= StoryState::kDeleting || catalog.expired_through > query_.start.timestamp) {
+    return make_error(ErrorCode::kExpired, "the events of story {} from {} on expired or were deleted during the replay",
+                      get_story_path(), query_.start.timestamp);
+  }
+  const Timestamp end = std::min(complete_through_, query_.end);
+  const auto is_needed_gap = [&](const Extent& extent) {
+    return (*story)->is_unproven_gap(extent) && extent.start < end && extent.end > query_.start.timestamp;
+  };
+  if (catalog.merged_through < end || std::ranges::any_of(catalog.extents, is_needed_gap)) {
+    return make_error(ErrorCode::kUnavailable, "the cluster is archiving the events of story {} from {} on again",
+                      get_story_path(), query_.start.timestamp);
+  }
+  steps_ = list_extent_steps(catalog.extents, query_.start.timestamp, end);
+  has_fetched_ = false;
+  append_pages(0);
+  return true;
 }
 
 void ArchiveSource::skip_lost_range() {

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "archive_reader/story_reloader.h"
 #include "client/read/sources/page_buffer.h"
 #include "merger/files/archive_objects.h"
-#include "recovery/archived_stories.h"
 #include "storage/segment/window_decoder.h"
 
 namespace storylog {
@@ -31,6 +31,9 @@ class ArchiveSource : public PageBuffer {
   void fetch_pages(size_t max_bytes, size_t thread_count);
   // Moves the fetched events to the buffer, and discards those beyond `max_bytes`.
   void append_pages(size_t max_bytes);
+  // Returns whether it has replaced the step that get_status reports as lost, because the cluster has moved its events.
+  // Fails if they have expired instead.
+  Result<bool> relocate_lost_range(StoryReloader& reloader);
   // Continues with the surviving events of the range that get_status reports as lost, or after it.
   void skip_lost_range();
 
@@ -71,6 +74,7 @@ class ArchiveSource : public PageBuffer {
   SegmentQuery query_;  // Its start is the fetch position.
   Steps steps_;
   bool has_fetched_ = false;
+  SegmentFileId relocated_file_;  // Of the last call of relocate_lost_range.
   std::vector<Result<RecordWindow>> fetched_pages_;  // Of the first steps.
 };
 

@@ -1,19 +1,20 @@
 #include "recovery/archive_verification.h"
 
-#include <atomic>
 #include <boost/icl/interval_set.hpp>
-#include <future>
 #include <map>
 #include <mutex>
 
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
-#include "merger/files/stored_files.h"
+#include "recovery/pack_search.h"
+#include "recovery/pack_verification.h"
 
 namespace storylog {
 namespace {
 
 constexpr size_t kThreadCount = 8;
+constexpr size_t kStoryThreadCount = 16;
+constexpr uint64_t kMaxPackBytes = 256 * kMiB;  // Of all threads together.
 
 using TimeSet = boost::icl::interval_set<int64_t>;
 
@@ -83,19 +84,42 @@ class Verifier {
     return {};
   }
 
+  // Records the ranges that need no object, or that the options exclude. Call it first.
+  void skip_unselected_ranges(const ArchiveContent& content) {
+    for (const ArchivedStory& story : content.stories) {
+      TimeSet& times = verified_times_[story.record.story.id];
+      const bool is_skipped = story.record.story.path <= options_.resume_after;
+      times += make_interval(Timestamp::min(),
+                             is_skipped ? Timestamp::max() : std::max(get_retained_start(story), options_.since));
+      for (const Extent& extent : story.published_losses) times += make_interval(extent.start, extent.end);
+    }
+  }
+
   // Records the ranges for which the catalogs of `content` need no unreadable object. Call it after verify_directory.
+  // A repeated call reads only the packs that may replace unreadable ones.
   Result<void> add_catalogs(const ArchiveContent& content) {
     for (const ArchivedStory& story : content.stories) {
-      const StoryId id = story.record.story.id;
-      verified_times_[id] += make_interval(Timestamp::min(), get_retained_start(story));
-      for (const Extent& extent : story.published_losses)
-        verified_times_[id] += make_interval(extent.start, extent.end);
       for (const Extent& extent : story.catalog.extents) {
-        if (extent.is_lost && !extent.file) continue;
+        if (extent.is_pack() || (extent.is_lost && !extent.file)) continue;
         if (auto added = add_verified_times(story, extent); !added) return added;
       }
     }
-    return {};
+    const std::vector<ArchivedStory>& stories = content.stories;
+    std::vector<bool> is_intact(stories.size());
+    size_t intact_prefix_count = 0;
+    const Result<void> added = call_in_parallel(stories.size(), kStoryThreadCount, [&](size_t index) -> Result<void> {
+      const Result<bool> has_only_intact_packs = add_packs(stories[index]);
+      if (!has_only_intact_packs) return has_only_intact_packs.error();
+      const std::scoped_lock lock(mutex_);
+      is_intact[index] = *has_only_intact_packs;
+      for (; intact_prefix_count < stories.size() && is_intact[intact_prefix_count]; ++intact_prefix_count) {
+        if (options_.on_progress && !has_added_catalogs_ && unreadable_files_.empty())
+          options_.on_progress(stories[intact_prefix_count].record.story.path);
+      }
+      return {};
+    });
+    has_added_catalogs_ = true;
+    return added;
   }
 
   Result<ArchiveVerification> make_report(const ArchiveContent& content) {
@@ -139,6 +163,49 @@ class Verifier {
     return std::max(story.record.expired_through, story.catalog.expired_through);
   }
 
+  // Returns whether all packs that it has read are intact. Thread-safe for different stories.
+  Result<bool> add_packs(const ArchivedStory& story) {
+    const StoryId id = story.record.story.id;
+    std::unique_lock lock(mutex_);
+    // The first call's catalog bounds the report.
+    Timestamp& needed_end = needed_ends_[id];
+    if (!has_added_catalogs_) needed_end = story.catalog.merged_through;
+    TimeSet& verified_times = verified_times_[id];
+    lock.unlock();
+    const auto is_needed = [&](const Extent& extent) {
+      return is_retained(story, extent) && extent.start < needed_end &&
+             !boost::icl::contains(verified_times, make_interval(extent.start, extent.end));
+    };
+    Result<VerifiedPacks> packs = verify_packs(store_, id, story.catalog.extents, is_needed, options_, budget_);
+    if (!packs) return packs.error();
+    for (const TimeRange& range : packs->intact_ranges) verified_times += make_interval(range.start, range.end);
+    std::vector<UnreadablePack>& unreadable_packs = packs->unreadable_packs;
+    // etcd's catalog proves that the others were not published.
+    if (!has_added_catalogs_ && !counts_.has_checked_etcd)
+      unreadable_packs.insert(unreadable_packs.end(), story.unreadable_packs.begin(), story.unreadable_packs.end());
+    lock.lock();
+    counts_.object_count += packs->object_count;
+    counts_.verified_bytes += packs->verified_bytes;
+    for (auto& [extent, cause] : unreadable_packs) {
+      needed_end = std::max(needed_end, extent.end);
+      extent.empty_through = std::max(extent.empty_through, extent.start);
+      if (!unreadable_pack_files_.insert(extent.file).second) continue;
+      unreadable_files_.push_back({make_pack_key(extent), cause, {{id, extent}}});
+    }
+    return unreadable_packs.empty();
+  }
+
+  // Returns whether a partial pass needs the content of a shared object.
+  Result<bool> has_selected_entry(const ArchiveObject& object) const {
+    const Result<SegmentFileTable> table = read_object_table(store_, object);
+    if (!table) return table.error().code == ErrorCode::kUnavailable ? Result<bool>(table.error()) : true;
+    return std::ranges::any_of(table->entries, [this](const SegmentFileEntry& entry) {
+      const auto times = verified_times_.find(entry.story);
+      return times != verified_times_.end() &&
+             !boost::icl::contains(times->second, make_interval(entry.extent.start, entry.extent.end));
+    });
+  }
+
   // Returns false unless the file has objects, and all of them are known to be intact and have readable tables.
   Result<bool> add_known_file(SegmentFileId file, const std::optional<ArchiveObject>& original) {
     if (!options_.is_known_intact) return false;
@@ -166,6 +233,8 @@ class Verifier {
   }
 
   Result<void> verify_file(SegmentFileId file, const std::optional<ArchiveObject>& original) {
+    const Result<bool> is_selected = options_.is_partial() && original ? has_selected_entry(*original) : true;
+    if (!is_selected || !*is_selected) return is_selected ? Result<void>() : is_selected.error();
     const Result<bool> is_added = add_known_file(file, original);
     if (!is_added) return is_added.error();
     if (*is_added) return {};
@@ -230,7 +299,7 @@ class Verifier {
       return {};
     }
     if (!intact_entries_.contains(key)) {
-      Result<Manifest> manifest = read_manifest(id, extent);
+      Result<Manifest> manifest = read_archived_manifest(store_, id, extent);
       if (!manifest) return manifest.error().code == ErrorCode::kDataLoss ? Result<void>() : manifest.error();
       intact_entries_.try_emplace(key, std::move(manifest->extents));
     }
@@ -269,15 +338,6 @@ class Verifier {
     return {};
   }
 
-  Result<Manifest> read_manifest(StoryId story, const Extent& extent) {
-    RewrittenFilePointer rewritten_file;
-    Result<std::string> bytes = read_archived_ranges(store_, extent.file, {extent.bytes}, rewritten_file);
-    Result<Manifest> manifest = bytes ? decode_manifest(story, *bytes) : bytes.error();
-    if (manifest || manifest.error().code != ErrorCode::kDataLoss) return manifest;
-    bytes = read_summarized_manifest(store_, extent);
-    return bytes ? decode_manifest(story, *bytes) : bytes.error();
-  }
-
   // Finds the objects that are lost together with their summaries.
   Result<void> add_unexplained_losses(const ArchivedStory& story, const Extent& extent, const TimeSet& explained_times,
                                       std::vector<ArchiveLoss>& losses) {
@@ -287,13 +347,13 @@ class Verifier {
         TimeSet(make_interval(std::max(extent.start, story.catalog.expired_through), extent.end)) - explained_times;
     if (missing_times.empty()) return {};
     if (extent.level > 0) {
-      const Result<Manifest> manifest = read_manifest(story.record.story.id, extent);
+      const Result<Manifest> manifest = read_archived_manifest(store_, story.record.story.id, extent);
       if (manifest) return add_manifest_losses(story, *manifest, explained_times, losses);
       if (manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
     }
     ArchiveLoss& loss =
-        losses.emplace_back(ArchiveLoss{.cause = "the catalog has this range, but no object in segments/ holds it"});
-    if (extent.file) loss.object_key = make_archive_key(extent.file);
+        losses.emplace_back(ArchiveLoss{.cause = "the catalog has this range, but no object holds it"});
+    if (extent.file) loss.object_key = make_archive_key(extent);
     for (const auto& interval : missing_times) {
       loss.ranges.push_back(
           {story.record.story.path, make_timestamp(interval.lower()), make_timestamp(interval.upper())});
@@ -328,23 +388,11 @@ class Verifier {
   std::map<StoryId, TimeSet> intact_times_;                 // Of all intact segments. Used only if there is no catalog.
   std::map<StoryId, TimeSet> verified_times_;               // See add_catalogs.
   std::vector<UnreadableFile> unreadable_files_;
+  std::set<SegmentFileId> unreadable_pack_files_;  // Those among `unreadable_files_`.
+  std::map<StoryId, Timestamp> needed_ends_;       // No later pack matters for the report.
+  bool has_added_catalogs_ = false;
+  ByteBudget budget_{kMaxPackBytes};
 };
-
-Result<void> verify_all_directories(Verifier& verifier, size_t thread_count) {
-  std::atomic<size_t> next_index = 0;
-  const auto verify_directories = [&]() -> Result<void> {
-    for (size_t index = next_index++; index < kArchiveDirectoryCount; index = next_index++) {
-      if (auto verified = verifier.verify_directory(index); !verified) return verified;
-    }
-    return {};
-  };
-  std::vector<std::future<Result<void>>> workers(thread_count);
-  for (auto& worker : workers) worker = std::async(std::launch::async, verify_directories);
-  for (auto& worker : workers) {
-    if (const Result<void> verified = worker.get(); !verified) return verified.error();
-  }
-  return {};
-}
 
 void apply_later_expiry(std::vector<ArchivedStory>& stories, const std::vector<ArchivedStory>& later_stories) {
   std::map<StoryId, const ArchivedStory*> later_by_id = index_stories(later_stories);
@@ -368,19 +416,22 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, const Verificatio
       load_archive_content(store, {{}, std::exchange(current_values, {}), options.accepts_unverified_history});
   if (!content && content.error().code != ErrorCode::kNotFound) return content.error();
   Verifier verifier(store, options, checks_etcd && content);
-  if (auto verified =
-          verify_all_directories(verifier, options.is_known_intact ? kArchiveReadConcurrency : kThreadCount);
-      !verified)
-    return verified.error();
+  const Result<std::vector<size_t>> indexes = list_used_directories(store);
+  if (!indexes) return indexes.error();
+  if (content) verifier.skip_unselected_ranges(*content);
+  const Result<void> verified =
+      call_in_parallel(indexes->size(), options.is_known_intact ? kArchiveReadConcurrency : kThreadCount,
+                       [&](size_t index) { return verifier.verify_directory((*indexes)[index]); });
+  if (!verified) return verified.error();
   if (auto added = content ? verifier.add_catalogs(*content) : Result<void>(); !added) return added.error();
   Result<ArchiveVerification> report = content ? verifier.make_report(*content) : verifier.make_report({});
   if (report && !content) report->losses.push_back({"metadata/", content.error().message});
   if (!report || !content) return report;
   // The archived catalog lags, so it may name none of the lost objects. A chronicle's registry never expires.
   const auto is_live = [](const ArchivedStory& story) { return story.record.state != StoryState::kDeleted; };
-  if (report->losses.empty() && report->object_count == 0 && std::ranges::any_of(content->stories, is_live)) {
+  if (report->losses.empty() && report->object_count == 0 && !options.is_partial() && std::ranges::any_of(content->stories, is_live)) {
     return Error{ErrorCode::kNotFound,
-                 "the archive has stories, but no object in segments/; they are lost or not archived yet"};
+                 "the archive has stories, but no object with events; they are lost or not archived yet"};
   }
   if (report->losses.empty()) return report;
   // A running cluster may have deleted objects meanwhile: expired ones, and unpublished copies of others.
@@ -391,6 +442,7 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, const Verificatio
   }
   Result<ArchiveContent> later = load_archive_content(store, {.current_values = std::move(current_values)});
   if (!later) return later.error();
+  verifier.skip_unselected_ranges(*later);
   if (auto added = verifier.add_catalogs(*later); !added) return added.error();
   apply_later_expiry(content->stories, later->stories);
   // A listing that races with the cluster's writes can show a gap in the metadata, but not the same one twice.

@@ -37,9 +37,17 @@ struct VerificationOptions {
   // Returns whether the content of an object is known to be intact, so that only its table is read. Thread-safe.
   std::function<bool(const std::string& key)> is_known_intact;
   bool accepts_unverified_history = true;  // See has_unverified_history.
+  // The same for a pack, which is then not read at all. For a manifest, it must hold for all packs below it too.
+  std::function<bool(const Extent& pack)> is_pack_known_intact;
+  Timestamp since = Timestamp::min();  // Skips the extents that end at or before it.
+  std::string resume_after;            // Skips the stories whose paths do not sort after it.
+  // Gets a path through which all stories' packs were found intact. The calls do not overlap.
+  std::function<void(const std::string& path)> on_progress;
+
+  bool is_partial() const { return since != Timestamp::min() || !resume_after.empty(); }
 };
 
-// Reads every segment file in `store`, and returns the ranges that a restore could not read. It needs no cluster, and
+// Reads every shared object in `store` and every pack that its catalog needs, and returns the ranges that a restore could not read. It needs no cluster, and
 // one may be running. An object is no loss if its ranges have expired or the rebuilt catalog has intact objects for
 // them, as after an upload that was never published. Missing or damaged metadata is a loss without ranges, and a range
 // that the cluster has published as lost is none. Blocks. Fails if the store does, and with kNotFound if there are

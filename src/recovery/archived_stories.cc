@@ -1,7 +1,5 @@
 #include "recovery/archived_stories.h"
 
-#include <future>
-
 #include "core/names.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
@@ -9,23 +7,64 @@
 #include "metadata/unknown_time.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/metadata_image.h"
+#include "recovery/pack_search.h"
+#include "recovery/parallel_calls.h"
 #include "recovery/proven_expiry.h"
 
 namespace storylog {
 namespace {
 
-Result<StoredFiles> read_archive_files(ObjectStore& store, EmptyTails tails) {
-  std::vector<std::future<Result<std::vector<ArchivedTable>>>> directories;
-  StoredFiles files{.empty_tails = std::move(tails)};
-  for (size_t index = 0; index < kArchiveDirectoryCount; ++index) {
-    while (directories.size() < std::min(index + kArchiveReadConcurrency, kArchiveDirectoryCount)) {
-      directories.push_back(std::async(std::launch::async, read_archive_tables, std::ref(store), directories.size()));
-    }
-    const Result<std::vector<ArchivedTable>> tables = directories[index].get();
+constexpr size_t kPackSearchThreadCount = 64;
+constexpr size_t kMaxRoutinelyReadObjectCount = 256;  // Of shared objects, in a replay.
+
+Result<void> add_shared_objects(ObjectStore& store, StoredFiles& files) {
+  const Result<std::vector<size_t>> indexes = list_used_directories(store);
+  if (!indexes) return indexes.error();
+  std::mutex mutex;
+  return call_in_parallel(indexes->size(), kArchiveReadConcurrency, [&](size_t index) -> Result<void> {
+    const Result<std::vector<ArchivedTable>> tables = read_archive_tables(store, (*indexes)[index]);
     if (!tables) return tables.error();
+    const std::scoped_lock lock(mutex);
     for (const ArchivedTable& table : *tables) files.add_archived_file(table);
-  }
-  return files;
+    return {};
+  });
+}
+
+bool is_replayed(const std::set<std::string>& replayed_paths, const std::string& path) {
+  return replayed_paths.contains(path) || replayed_paths.contains(fmt::format("{}/", get_chronicle_name(path)));
+}
+
+bool is_requested(const std::set<std::string>& replayed_paths, const std::string& path) {
+  if (replayed_paths.empty() || is_replayed(replayed_paths, path)) return true;
+  const auto member = replayed_paths.lower_bound(path);
+  return is_registry_path(path) && member != replayed_paths.end() && member->starts_with(path);
+}
+
+using UnreadablePacks = std::map<StoryId, std::vector<UnreadablePack>>;
+
+// A story that the image lacks may have any path.
+Result<UnreadablePacks> add_packs(ObjectStore& store, MetadataImage& image, const std::set<std::string>& replayed_paths,
+                                  StoredFiles& files) {
+  Result<std::vector<StoryId>> stories = list_pack_stories(store);
+  if (!stories) return stories.error();
+  std::erase_if(*stories, [&](StoryId story) {
+    const auto known = image.find_record<StoryPathRecord>(make_story_path_key(story));
+    return known && !is_requested(replayed_paths, known->path);
+  });
+  std::mutex mutex;
+  UnreadablePacks unreadable_packs;
+  const Result<void> added = call_in_parallel(stories->size(), kPackSearchThreadCount, [&](size_t index) -> Result<void> {
+    const StoryId story = (*stories)[index];
+    const Result<CatalogVersion> catalog = read_catalog_version(image.get_values(), story);
+    Result<StoryPacks> packs = catalog ? find_story_packs(store, story, *catalog->record) : catalog.error();
+    if (!packs) return packs.error();
+    const std::scoped_lock lock(mutex);
+    for (const ArchivedTable& table : packs->tables) files.add_archived_file(table);
+    if (!packs->unreadable_packs.empty()) unreadable_packs[story] = std::move(packs->unreadable_packs);
+    return {};
+  });
+  if (!added) return added.error();
+  return unreadable_packs;
 }
 
 ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, const StoredFiles& files) {
@@ -50,32 +89,46 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   return {std::move(record), std::move(catalog), archived_through, std::move(published_losses)};
 }
 
-}  // namespace
+// Returns whether the archive seems to lack an object for the story, which an unlisted shared object would explain.
+bool has_unexplained_gap(const ArchivedStory& story) {
+  return std::ranges::any_of(story.catalog.extents, [&](const Extent& extent) {
+    return extent.is_lost && !extent.file && !story.is_unproven_gap(extent) &&
+           std::ranges::count(story.published_losses, extent) == 0;
+  });
+}
 
-Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request) {
+Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, bool may_omit_shared_objects) {
   auto& [replayed_paths, current_values, accepts_unverified_history] = request;
-  // In this order, an object that the snapshot names is missing only if it has expired or is lost.
+  // In this order, an object that the snapshot names is missing only if it has expired, was replaced, or is lost.
   MirrorTruncation truncation;
   Result<MirrorObject> mirror = load_archived_metadata(store, &truncation);
   if (!mirror) return mirror.error();
   if (!accepts_unverified_history && has_unverified_history(*mirror)) return make_unverified_history_error();
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
-  Result<StoredFiles> files = read_archive_files(store, std::move(tails->tails));
-  if (!files) return files.error();
+  StoredFiles files{.empty_tails = std::move(tails->tails)};
+  if (may_omit_shared_objects && !has_unverified_history(*mirror)) {
+    const Result<std::vector<ObjectInfo>> sample = store.list_range("segments/", "", kMaxRoutinelyReadObjectCount + 1);
+    if (!sample) return sample.error();
+    files.omits_shared_objects = sample->size() > kMaxRoutinelyReadObjectCount;
+  }
+  if (auto added = files.omits_shared_objects ? Result<void>() : add_shared_objects(store, files); !added)
+    return added.error();
 
-  ArchiveContent content{.damaged_tail_keys = std::move(tails->damaged_keys)};
+  ArchiveContent content{.mirror_position = mirror->position, .damaged_tail_keys = std::move(tails->damaged_keys)};
   if (mirror->is_truncated) content.truncation = std::move(truncation);
   MetadataImage image(std::move(current_values ? *current_values : mirror->values));
-  if (auto checked = image.check_partial_tables(*files, /*may_be_outdated=*/true); !checked) return checked.error();
+  Result<UnreadablePacks> unreadable_packs = add_packs(store, image, replayed_paths, files);
+  if (!unreadable_packs) return unreadable_packs.error();
+  if (auto checked = image.check_partial_tables(files, /*may_be_outdated=*/true); !checked) return checked.error();
   content.known_through = image.get_known_through();
   content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
-  image.remove_abandoned_ranges(*files);
-  for (const StoryRecord& record : image.list_newer_stories(*files)) {
+  image.remove_abandoned_ranges(files);
+  for (const StoryRecord& record : image.list_newer_stories(files)) {
     image.put_record(make_story_key(record.story.path), record);
   }
   const Result<std::map<StoryId, Timestamp>> deletions =
-      read_archived_deletions(store, *files, image.get_known_through());
+      read_archived_deletions(store, files, image.get_known_through());
   if (!deletions) return deletions.error();
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
     if (const auto deletion = deletions->find(record.story.id); deletion != deletions->end()) {
@@ -84,16 +137,25 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest r
     }
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     record.expired_through = image.compute_expired_through(record);
-    const std::string& path = record.story.path;
-    if (replayed_paths.contains(path) || replayed_paths.contains(fmt::format("{}/", get_chronicle_name(path)))) {
-      const Result<Timestamp> expiry = find_proven_expiry(store, *files, record, image.get_known_through());
+    if (is_replayed(replayed_paths, record.story.path)) {
+      const Result<Timestamp> expiry = find_proven_expiry(store, files, record, image.get_known_through());
       if (!expiry) return expiry.error();
       record.expired_through = *expiry;
     }
-    content.stories.push_back(make_archived_story(std::move(record), *catalog.record, *files));
+    ArchivedStory& story = content.stories.emplace_back(make_archived_story(std::move(record), *catalog.record, files));
+    if (auto packs = unreadable_packs->extract(story.record.story.id)) story.unreadable_packs = std::move(packs.mapped());
+    if (files.omits_shared_objects && is_requested(replayed_paths, story.record.story.path) && has_unexplained_gap(story))
+      return load_content(store, std::move(request), /*may_omit_shared_objects=*/false);
   }
   if (!image.get_status()) return image.get_status().error();
   return content;
+}
+
+}  // namespace
+
+Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request) {
+  const bool may_omit_shared_objects = !request.replayed_paths.empty() && !request.current_values;
+  return load_content(store, std::move(request), may_omit_shared_objects);
 }
 
 }  // namespace storylog

@@ -3,6 +3,7 @@
 #include <set>
 #include <vector>
 
+#include "merger/files/stored_files.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "schema/catalog.h"
 #include "schema/story.h"
@@ -22,6 +23,7 @@ struct ArchivedStory {
   Timestamp archived_through = Timestamp::max();
   // The extents without a file that the cluster itself had published as lost, so the archive lacks no object for them.
   std::vector<Extent> published_losses;
+  std::vector<UnreadablePack> unreadable_packs;  // See StoryPacks.
 
   bool is_unproven_gap(const Extent& extent) const {
     return extent.is_lost && !extent.file && extent.start >= archived_through;
@@ -31,20 +33,23 @@ struct ArchivedStory {
 struct ArchiveContent {
   std::vector<ArchivedStory> stories;  // One for each path, in their order, with registries and deleted stories.
   std::optional<MirrorTruncation> truncation;
+  MirrorPosition mirror_position;
   std::vector<std::string> damaged_tail_keys;
   Timestamp known_through;                // See MetadataImage::get_known_through.
   std::vector<TimeRange> unknown_ranges;  // Of the UnknownTimeRecord.
 };
 
 struct ContentRequest {
-  // find_proven_expiry is applied to these. A registry's path stands for its whole chronicle.
+  // If there are any, only these stories and their registries get current catalogs, and find_proven_expiry is applied
+  // to them. A registry's path stands for its whole chronicle.
   std::set<std::string> replayed_paths;
   std::optional<MetadataValues> current_values;  // A listing of etcd from before the call. It replaces the mirror.
   bool accepts_unverified_history = true;        // See has_unverified_history.
 };
 
-// Reads an archive without a cluster, which may also be running. Blocks, and reads the table of every object on several
-// threads. Each record's `expired_through` includes its retention as of the last archived cluster time.
+// Reads an archive without a cluster, which may also be running. Blocks, and reads on several threads the tables of the
+// packs that the mirror does not explain, and those of all shared objects. A replay skips the latter if they are many
+// and the mirror explains its stories. Each record's `expired_through` includes its retention as of the mirror's time.
 Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request = {});
 
 }  // namespace storylog

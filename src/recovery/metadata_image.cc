@@ -21,15 +21,21 @@ Timestamp find_loss_start(std::vector<Extent> extents, Timestamp end) {
   return start;
 }
 
-}  // namespace
-
-KeyListing MetadataImage::list_keys(const std::string& prefix) const {
+KeyListing list_values(const MetadataImage::Values& values, const std::string& prefix) {
   KeyListing listing;
-  for (auto entry = values_.lower_bound(prefix); entry != values_.end() && entry->first.starts_with(prefix); ++entry) {
+  for (auto entry = values.lower_bound(prefix); entry != values.end() && entry->first.starts_with(prefix); ++entry) {
     listing.entries.push_back({entry->first, entry->second});
   }
   return listing;
 }
+
+}  // namespace
+
+Result<CatalogVersion> read_catalog_version(const MetadataImage::Values& values, StoryId story) {
+  return decode_catalog_listing(story, list_values(values, make_catalog_key(story)));
+}
+
+KeyListing MetadataImage::list_keys(const std::string& prefix) const { return list_values(values_, prefix); }
 
 Timestamp MetadataImage::get_known_through() {
   // The margin exceeds the offset between two nodes' cluster times.
@@ -54,7 +60,7 @@ Timestamp MetadataImage::compute_expired_through(const StoryRecord& record) {
 }
 
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {
-  return take_value(decode_catalog_listing(story, list_keys(make_catalog_key(story)))).value_or(CatalogVersion{});
+  return take_value(read_catalog_version(values_, story)).value_or(CatalogVersion{});
 }
 
 void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record) {

@@ -87,4 +87,7 @@ class MetadataImage {
   Result<void> status_;
 };
 
+// Thread-safe, unlike the methods of a MetadataImage.
+Result<CatalogVersion> read_catalog_version(const MetadataImage::Values& values, StoryId story);
+
 }  // namespace storylog

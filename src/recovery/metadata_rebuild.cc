@@ -372,8 +372,11 @@ class MetadataRebuild {
     CatalogRecord record = rebuild_catalog_record(story.story.id, apply_trim_points(story.story.id, *previous.record),
                                                   input_.files, logs, retention_cutoff);
     for (const Extent& extent : record.extents) {
-      if (needs_confirmation(extent, *previous.record, logs)) unconfirmed_files_.insert(extent.file);
+      if (!extent.is_pack() && needs_confirmation(extent, *previous.record, logs))
+        unconfirmed_files_.emplace(extent.file, extent);
     }
+    for (const Extent& pack : list_unconfirmed_packs(story.story.id, *previous.record, record, input_.files, logs))
+      unconfirmed_files_.emplace(pack.file, pack);
     // Readers start where the story's record says that it has expired.
     const Timestamp expired_through = std::max(record.expired_through, record.ids_expired_through);
     if (!record.is_deleted() && expired_through > std::max(story.expired_through, story.story.created_at)) {
@@ -390,7 +393,7 @@ class MetadataRebuild {
   std::set<std::string> surviving_nodes_;  // They have reported the disk with which they are registered.
   std::set<PartitionId> lost_partitions_;
   Result<std::map<StoryId, Timestamp>> deletions_ = std::map<StoryId, Timestamp>();
-  std::set<SegmentFileId> unconfirmed_files_;
+  std::map<SegmentFileId, Extent> unconfirmed_files_;
   RecoveryPrecautions precautions_;
   Duration start_delay_{};
 };

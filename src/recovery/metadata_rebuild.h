@@ -33,8 +33,8 @@ struct RecoveryOutput {
   MetadataImage::Values values;  // Without the cluster's key.
   // Archive objects with fewer than two upload copies over which a catalog was extended, because the keepers may have
   // trimmed their events. If they have not, `values` makes them trim, so the objects must be proved durable first.
-  // The same holds for such an object that replaces a damaged file.
-  std::set<SegmentFileId> unconfirmed_files;
+  // The same holds for such an object that replaces a damaged file, and for a new pack that replaces any copy.
+  std::map<SegmentFileId, Extent> unconfirmed_files;
   Duration
       start_delay{};  // Until the wall clock reaches the saved time, so that the cluster does not start ahead of it.
 };

@@ -10,8 +10,9 @@ namespace {
 constexpr Duration kClockMargin = std::chrono::seconds(1);
 constexpr size_t kMaxIdCount = 4'000'000;  // In memory, apart from those of one segment.
 
+// A pack has its id floor.
 bool is_archived_in_range(const Extent& extent, const TimeRange& range) {
-  return extent.is_archived() &&
+  return extent.is_archived() && !extent.is_pack() &&
          std::max({extent.start, extent.empty_through, range.start}) < std::min(extent.end, range.end);
 }
 

@@ -4,6 +4,7 @@
 #include "merger/files/archive_marker.h"
 #include "merger/files/archive_objects.h"
 #include "recovery/archived_metadata.h"
+#include "recovery/pack_search.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kTickInterval = 250ms;
 constexpr Duration kTakeoverDelay = 5s;
 constexpr size_t kRequestConcurrency = 4;
+constexpr size_t kPackSearchConcurrency = 256;
 constexpr int kMaxAttemptCount = 5;  // Of a request whose failure would discard much work.
 constexpr const char* kMissingMirrorMessage =
     "neither the archive nor a node that has reported has a copy of the metadata; start the coordinators";
@@ -184,6 +186,18 @@ Callback<T> RecoveryDriver::continue_with(Function on_success) {
   });
 }
 
+template <typename T>
+void RecoveryDriver::run_archive_job(Result<T> (*job)(ObjectStore&), const std::function<void(T)>& on_success) {
+  const auto value = std::make_shared<T>();
+  const auto run_job = [=, this](size_t /*index*/, const Callback<void>& on_done) {
+    workers_->compute_result([job, archive = archive_] { return job(*archive); }, scope_.bind([=](Result<T> result) {
+      if (result) *value = std::move(*result);
+      on_done(result ? Result<void>() : result.error());
+    }));
+  };
+  run_steps(1, 1, run_job, [=] { on_success(std::move(*value)); });
+}
+
 void RecoveryDriver::wait_for_next_attempt(std::string obstacle) {
   const RecoveryProgress progress{input_.list_missing_nodes(), std::move(obstacle), input_.reports.size(), true};
   if (progress.missing_nodes != progress_.missing_nodes && !progress.missing_nodes.empty()) {
@@ -294,27 +308,58 @@ void RecoveryDriver::evaluate_input() {
 
 void RecoveryDriver::read_archive() {
   input_.files = {};
-  const auto read_directory = [this](size_t index, const Callback<void>& on_done) {
-    workers_->compute_result([archive = archive_, index] { return read_archive_tables(*archive, index); },
-                             scope_.bind([this, on_done](const Result<std::vector<ArchivedTable>>& tables) {
-                               if (!tables) return on_done(tables.error());
-                               for (const ArchivedTable& table : *tables) {
-                                 const auto verified = verified_files_.find(table.file);
-                                 if (verified == verified_files_.end() || verified->second)
-                                   input_.files.add_archived_file(table);
-                               }
-                               on_done({});
-                             }));
+  run_archive_job<std::vector<size_t>>(list_used_directories,
+                                       std::bind_front(&RecoveryDriver::read_shared_objects, this));
+}
+
+void RecoveryDriver::read_shared_objects(const std::vector<size_t>& directory_indexes) {
+  const auto read_directory = [this, directory_indexes](size_t step_index, const Callback<void>& on_done) {
+    workers_->compute_result(
+        [archive = archive_, index = directory_indexes[step_index]] { return read_archive_tables(*archive, index); },
+        scope_.bind([this, on_done](const Result<std::vector<ArchivedTable>>& tables) {
+          if (tables) add_tables(*tables);
+          on_done(tables ? Result<void>() : tables.error());
+        }));
   };
-  run_steps(kArchiveDirectoryCount, kArchiveReadConcurrency, read_directory, [this] {
-    workers_->compute_result([archive = archive_] { return load_empty_tails(*archive); },
-                             scope_.bind([this](Result<StoredEmptyTails> stored) {
-                               input_.empty_tail_status = stored ? Result<void>() : stored.error();
-                               if (stored) input_.files.empty_tails = std::move(stored->tails);
-                               has_archive_files_ = true;
-                               evaluate_input();
-                             }));
+  run_steps(directory_indexes.size(), kArchiveReadConcurrency, read_directory, [this] {
+    run_archive_job<std::vector<StoryId>>(list_pack_stories, std::bind_front(&RecoveryDriver::read_packs, this));
   });
+}
+
+void RecoveryDriver::read_packs(std::vector<StoryId> stories) {
+  const size_t story_count = stories.size();
+  if (story_count > kPackSearchConcurrency && !pack_workers_)
+    pack_workers_ = runtime_.create_worker_pool("recovery-packs", kPackSearchConcurrency);
+  const auto read_story = [this, ids = std::make_shared<std::vector<StoryId>>(std::move(stories))](
+                              size_t index, const Callback<void>& on_done) {
+    const StoryId story = (*ids)[index];
+    const auto job = [archive = archive_, story, catalog = read_catalog_version(input_.mirror->values, story)] {
+      return catalog ? find_story_packs(*archive, story, *catalog->record) : catalog.error();
+    };
+    (pack_workers_ ? pack_workers_ : workers_)
+        ->compute_result(job, scope_.bind([this, on_done](const Result<StoryPacks>& packs) {
+          if (packs) add_tables(packs->tables);
+          on_done(packs ? Result<void>() : packs.error());
+        }));
+  };
+  run_steps(story_count, kPackSearchConcurrency, read_story, [this] { read_empty_tails(); });
+}
+
+void RecoveryDriver::read_empty_tails() {
+  workers_->compute_result([archive = archive_] { return load_empty_tails(*archive); },
+                           scope_.bind([this](Result<StoredEmptyTails> stored) {
+                             input_.empty_tail_status = stored ? Result<void>() : stored.error();
+                             if (stored) input_.files.empty_tails = std::move(stored->tails);
+                             has_archive_files_ = true;
+                             evaluate_input();
+                           }));
+}
+
+void RecoveryDriver::add_tables(const std::vector<ArchivedTable>& tables) {
+  for (const ArchivedTable& table : tables) {
+    const auto verified = verified_files_.find(table.file);
+    if (verified == verified_files_.end() || verified->second) input_.files.add_archived_file(table);
+  }
 }
 
 void RecoveryDriver::rebuild_keys(ObjectStore* archive) {
@@ -336,12 +381,14 @@ void RecoveryDriver::rebuild_keys(ObjectStore* archive) {
 }
 
 void RecoveryDriver::confirm_files(RecoveryOutput output, Duration grace_period) {
-  std::erase_if(output.unconfirmed_files, [this](SegmentFileId file) { return verified_files_.contains(file); });
-  if (output.unconfirmed_files.empty() || archive_ == nullptr) return write_keys(std::move(output));
-  const std::vector files(output.unconfirmed_files.begin(), output.unconfirmed_files.end());
+  std::vector<Extent> files;
+  for (const auto& [file, extent] : output.unconfirmed_files) {
+    if (!verified_files_.contains(file)) files.push_back(extent);
+  }
+  if (files.empty() || archive_ == nullptr) return write_keys(std::move(output));
   const auto verify_file = [this, files](size_t index, const Callback<void>& on_done) {
-    const SegmentFileId file = files[index];
-    workers_->compute_result([archive = archive_, file] { return is_archived_file_intact(*archive, file); },
+    const SegmentFileId file = files[index].file;
+    workers_->compute_result([archive = archive_, extent = files[index]] { return is_archived_file_intact(*archive, extent); },
                              scope_.bind([=, this](const Result<bool>& is_intact) {
                                if (!is_intact) return on_done(is_intact.error());
                                verified_files_[file] = *is_intact;
@@ -349,7 +396,7 @@ void RecoveryDriver::confirm_files(RecoveryOutput output, Duration grace_period)
                              }));
   };
   if (!has_waited_) {
-    STORYLOG_LOG(kWarning, "the recovery waits for tiers.archive_grace: object_count={} lack a second upload copy",
+    STORYLOG_LOG(kWarning, "the recovery waits for tiers.archive_grace: object_count={} may not be durable yet",
                  files.size());
   }
   attempt_timer_->start(has_waited_ ? Duration() : grace_period, [=, this, file_count = files.size()] {

@@ -45,6 +45,10 @@ class RecoveryDriver {
   void read_report(const KeyValue& header_entry, const Callback<void>& on_done);
   void evaluate_input();
   void read_archive();
+  void read_shared_objects(const std::vector<size_t>& directory_indexes);
+  void read_packs(std::vector<StoryId> stories);
+  void read_empty_tails();
+  void add_tables(const std::vector<ArchivedTable>& tables);
   void rebuild_keys(ObjectStore* archive);
   void confirm_files(RecoveryOutput output, Duration grace_period);
   void write_keys(RecoveryOutput output);
@@ -53,6 +57,8 @@ class RecoveryDriver {
   // Returns a callback that continues the attempt with `on_success`, or ends it.
   template <typename T, typename Function>
   Callback<T> continue_with(Function on_success);
+  template <typename T>
+  void run_archive_job(Result<T> (*job)(ObjectStore&), const std::function<void(T)>& on_success);
   void wait_for_next_attempt(std::string obstacle);
   void run_steps(size_t count, size_t max_concurrency, const FallibleOperation& step, const Task& on_success);
   void commit_as_owner(Transaction transaction, const Callback<void>& callback);
@@ -81,6 +87,7 @@ class RecoveryDriver {
   std::unique_ptr<Timer> attempt_timer_;
   CallbackScope scope_;  // Of the current ownership, or of the wait for it.
   std::unique_ptr<WorkerPool> workers_;
+  std::unique_ptr<WorkerPool> pack_workers_;  // Null unless there are many stories.
 };
 
 }  // namespace storylog

@@ -25,6 +25,12 @@ inline void keep_first_objects(std::vector<ObjectInfo>& objects, size_t max_coun
   objects.resize(std::min(objects.size(), max_count));
 }
 
+inline std::vector<std::string> sort_distinct_names(std::vector<std::string> names) {
+  std::ranges::sort(names);
+  names.erase(std::unique(names.begin(), names.end()), names.end());
+  return names;
+}
+
 // The archive's storage: S3 or a shared directory. Objects are immutable, and a key is never reused for other bytes.
 // Keys consist of ASCII letters, digits, '-', '_', '.' and '/'.
 //
@@ -71,6 +77,18 @@ class ObjectStore {
     std::erase_if(*objects, [&](const ObjectInfo& object) { return object.key <= start_after; });
     keep_first_objects(*objects, max_count);
     return objects;
+  }
+  // Returns the sorted NAME of each `prefix` + NAME + '/' with which a key starts, and perhaps of some without keys.
+  // A store that is not in memory overrides it too.
+  virtual Result<std::vector<std::string>> list_subdirectories(const std::string& prefix) {
+    const Result<std::vector<ObjectInfo>> objects = list_tree(prefix);
+    if (!objects) return objects.error();
+    std::vector<std::string> names;
+    for (const ObjectInfo& object : *objects) {
+      const size_t end = object.key.find('/', prefix.size());
+      if (end != std::string::npos) names.push_back(object.key.substr(prefix.size(), end - prefix.size()));
+    }
+    return sort_distinct_names(std::move(names));
   }
 };
 

@@ -38,24 +38,19 @@ struct Candidate {
 
 bool is_any_log_lost(LogState logs) { return logs == LogState::kPartlyLost || logs == LogState::kLost; }
 
-size_t get_copy_count(const StoredFiles& files, const Extent& extent) {
-  const auto count = files.copy_counts.find(extent.file);
-  return count == files.copy_counts.end() ? 0 : count->second;
-}
-
 bool is_missing(const StoredFiles& files, const Extent& extent) {
-  return extent.file && get_copy_count(files, extent) == 0;
+  return extent.file && files.get_copy_count(extent) == 0;
 }
 
 // Such a file was still being written, or was being discarded.
 bool lacks_copy_on_present_disk(const StoredFiles& files, const Extent& extent) {
   const auto is_present = [&](DiskId disk) { return files.merger_disks.contains(disk); };
-  return std::cmp_less(get_copy_count(files, extent), std::ranges::count_if(extent.holders, is_present));
+  return std::cmp_less(files.get_copy_count(extent), std::ranges::count_if(extent.holders, is_present));
 }
 
 bool may_extend_record(const StoredFiles& files, const Extent& extent, LogState logs) {
   if (logs == LogState::kUntrimmed)
-    return get_copy_count(files, extent) >= (extent.is_archived() ? kSafeObjectCopyCount : 2U);
+    return files.get_copy_count(extent) >= (extent.is_archived() ? kSafeObjectCopyCount : 2U);
   return is_any_log_lost(logs) || !lacks_copy_on_present_disk(files, extent);
 }
 
@@ -72,7 +67,7 @@ Cost add_extent_cost(Cost cost, const StoredFiles& files, const Candidate& candi
   if (files.is_every_copy_damaged(extent.file)) cost.risk.damaged += length;
   // A new archive object without an upload copy may never have been published, and the archive may still lose it.
   const bool is_new_object = extent.is_archived() && !candidate.is_published;
-  const size_t copy_count = get_copy_count(files, extent);
+  const size_t copy_count = files.get_copy_count(extent);
   if (is_new_object && copy_count < 2 && files.unarchived_files.contains(extent.file)) cost.risk.upload_only += length;
   if ((is_new_object || !extent.is_archived()) && copy_count < 2) cost.risk.single_copy += length;
   if (is_new_object && copy_count < kSafeObjectCopyCount) cost.risk.unconfirmed += length;
@@ -152,14 +147,66 @@ Extent make_missing_extent(StoryId story, Timestamp start, Timestamp end) {
 
 void expire_missing_prefix(CatalogRecord& record, const StoredFiles& files, Timestamp retention_cutoff) {
   for (const Extent& extent : record.extents) {
-    if (extent.end > retention_cutoff || get_copy_count(files, extent) > 0) break;
+    if (extent.end > retention_cutoff || files.get_copy_count(extent) > 0) break;
     // An empty extent never had a file.
     if (extent.file || extent.is_lost) record.expired_through = extent.end;
   }
   std::erase_if(record.extents, [&](const Extent& extent) { return extent.end <= record.expired_through; });
 }
 
+bool is_overlapping(const Extent& first, const Extent& second) {
+  return first.start < second.end && second.start < first.end;
+}
+
+// Returns the extents of the story's existing files that overlap one of another file.
+std::vector<Extent> list_overlapping_extents(StoryId story, const CatalogRecord& record, const StoredFiles& files) {
+  std::vector<Extent> extents;
+  if (const auto stored = files.segments.find(story); stored != files.segments.end()) extents = stored->second;
+  std::ranges::copy_if(record.extents, std::back_inserter(extents), [&](const Extent& extent) {
+    return files.get_copy_count(extent) > 0 && (extent.level > 0 || !files.indexed_files.contains(extent.file));
+  });
+  std::ranges::sort(extents, {}, &Extent::start);
+  std::vector<Extent> overlapping;
+  Timestamp earlier_end = Timestamp::min();
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const Extent& extent = extents[index];
+    if (extent.start < earlier_end || (index + 1 < extents.size() && extents[index + 1].start < extent.end))
+      overlapping.push_back(extent);
+    earlier_end = std::max(earlier_end, extent.end);
+  }
+  return overlapping;
+}
+
+// Mergers delete a merged file only after the publication of its replacement. `rivals` overlap `pack`.
+bool was_published(const Extent& pack, const std::vector<Extent>& rivals, const CatalogRecord& previous,
+                   const StoredFiles& files) {
+  const auto is_present = [&](DiskId disk) { return files.merger_disks.contains(disk); };
+  return std::ranges::any_of(previous.extents, [&](const Extent& source) {
+    return is_overlapping(source, pack) && source.holders.size() > 1 && is_missing(files, source) &&
+           std::ranges::all_of(source.holders, is_present) &&
+           std::ranges::none_of(rivals, std::bind_front(is_overlapping, source));
+  });
+}
+
 }  // namespace
+
+std::vector<Extent> list_unconfirmed_packs(StoryId story, const CatalogRecord& previous, const CatalogRecord& record,
+                                           const StoredFiles& files, LogState logs) {
+  std::vector<Extent> packs;
+  // Only the tables of packs that `previous` lacks are read.
+  std::ranges::copy_if(record.extents, std::back_inserter(packs),
+                       [&](const Extent& extent) { return extent.is_pack() && files.indexed_files.contains(extent.file); });
+  if (packs.empty()) return packs;
+  const std::vector<Extent> overlapping = list_overlapping_extents(story, previous, files);
+  std::erase_if(packs, [&](const Extent& pack) {
+    std::vector<Extent> rivals;
+    std::ranges::copy_if(overlapping, std::back_inserter(rivals),
+                         [&](const Extent& other) { return other.file != pack.file && is_overlapping(other, pack); });
+    const bool keepers_may_have_events = logs != LogState::kLost && pack.end > previous.merged_through;
+    return (rivals.empty() && !keepers_may_have_events) || was_published(pack, rivals, previous, files);
+  });
+  return packs;
+}
 
 CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const StoredFiles& files, LogState logs,
                                      Timestamp retention_cutoff) {

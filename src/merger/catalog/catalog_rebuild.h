@@ -25,4 +25,9 @@ enum class LogState {
 CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const StoredFiles& files, LogState logs,
                                      Timestamp retention_cutoff);
 
+// Returns the packs that `record`, the rebuilt `previous`, must not publish before they are found intact after a grace
+// period. A listed pack may be unverified or rejected, and its publication discards all other copies of its events.
+std::vector<Extent> list_unconfirmed_packs(StoryId story, const CatalogRecord& previous, const CatalogRecord& record,
+                                           const StoredFiles& files, LogState logs);
+
 }  // namespace storylog

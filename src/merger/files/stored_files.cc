@@ -1,12 +1,14 @@
 #include "merger/files/stored_files.h"
 
 #include <algorithm>
+#include <charconv>
 
 #include "core/logging.h"
 #include "core/names.h"
 #include "core/serialization.h"
 #include "merger/files/archive_objects.h"
 #include "merger/files/file_summary.h"
+#include "merger/files/pack_objects.h"
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
@@ -14,7 +16,7 @@ namespace storylog {
 Result<void> visit_archived_events(ObjectStore& store, StoryId story, const Extent& extent,
                                    const std::function<void(const EventView&)>& visit) {
   RewrittenFilePointer rewritten_file;
-  const Result<std::string> segment = read_archived_ranges(store, extent.file, {extent.bytes}, rewritten_file);
+  const Result<std::string> segment = read_archived_ranges(store, extent, {extent.bytes}, rewritten_file);
   if (!segment) return segment.error();
   const auto read_range = [&](ByteRange range) -> Result<std::string> {
     return segment->substr(std::min<size_t>(range.offset, segment->size()), range.size_bytes);
@@ -28,6 +30,12 @@ Result<void> visit_archived_events(ObjectStore& store, StoryId story, const Exte
     for (const EventView event : EventRecords(*records)) visit(event);
   }
   return {};
+}
+
+size_t StoredFiles::get_copy_count(const Extent& extent) const {
+  if (const auto count = copy_counts.find(extent.file); count != copy_counts.end()) return count->second;
+  if (!extent.file || !extent.is_archived()) return 0;
+  return (extent.is_pack() ? extent.is_permanent() : omits_shared_objects) ? 1 : 0;
 }
 
 void StoredFiles::add_file(const SegmentFileTable& table) {
@@ -49,6 +57,20 @@ void StoredFiles::add_archived_file(const ArchivedTable& table) {
 bool StoredFiles::is_every_copy_damaged(SegmentFileId file) const {
   const auto count = damaged_copy_counts.find(file);
   return count != damaged_copy_counts.end() && count->second == copy_counts.at(file);
+}
+
+Result<std::vector<size_t>> list_used_directories(ObjectStore& store) {
+  std::set<size_t> indexes;
+  for (const char* prefix : {"summaries/", "segments/", "rewritten/"}) {
+    const Result<std::vector<std::string>> names = store.list_subdirectories(prefix);
+    if (!names) return names.error();
+    for (const std::string& name : *names) {
+      size_t index = kArchiveDirectoryCount;
+      std::from_chars(name.data(), name.data() + name.size(), index, 16);
+      if (index < kArchiveDirectoryCount) indexes.insert(index);
+    }
+  }
+  return std::vector(indexes.begin(), indexes.end());
 }
 
 Result<std::vector<ArchivedTable>> read_archive_tables(ObjectStore& store, size_t directory_index) {
@@ -97,7 +119,19 @@ Result<std::map<StoryId, Timestamp>> read_archived_deletions(ObjectStore& store,
   return deletions;
 }
 
-Result<bool> is_archived_file_intact(ObjectStore& store, SegmentFileId file) {
+Result<bool> is_archived_file_intact(ObjectStore& store, const Extent& extent) {
+  const SegmentFileId file = extent.file;
+  if (extent.is_pack()) {
+    const Result<std::vector<ListedPack>> packs = list_packs(store, extent.pack_story, extent.end - 1ns, extent.end);
+    if (!packs) return packs.error();
+    const auto pack = std::ranges::find(*packs, file, [](const ListedPack& listed) { return listed.name.file; });
+    const ObjectInfo* object = pack != packs->end() ? pack->find_object() : nullptr;
+    if (object == nullptr) return false;
+    const Result<SegmentFileDraft> read = read_verified_object(store, {file, object->key, object->size_bytes});
+    if (read || read.error().code == ErrorCode::kDataLoss || read.error().code == ErrorCode::kNotFound)
+      return read.has_value();
+    return read.error();
+  }
   const Result<std::vector<ArchiveObject>> objects = list_archive_directory(store, file.value % kArchiveDirectoryCount);
   if (!objects) return objects.error();
   const auto original = std::ranges::find(*objects, make_archive_key(file), &ArchiveObject::key);

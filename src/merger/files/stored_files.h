@@ -22,6 +22,17 @@ struct ArchivedTable : SegmentFileTable {
   std::optional<Error> read_error;
 };
 
+struct UnreadablePack {
+  Extent extent;  // It may have only the fields of parse_pack_key.
+  std::string cause;
+};
+
+// What the archive has of one story beyond the permanent extents of its catalog record.
+struct StoryPacks {
+  std::vector<ArchivedTable> tables;             // That of a pack which the record names has only `file`.
+  std::vector<UnreadablePack> unreadable_packs;  // The record does not name them.
+};
+
 // What the segment files of the archive and of the mergers' disks say about themselves.
 struct StoredFiles {
   std::map<StoryId, std::vector<Extent>> segments;
@@ -34,12 +45,19 @@ struct StoredFiles {
   std::set<SegmentFileId> unarchived_files;             // Those that only mergers' disks have.
   EmptyTails empty_tails;
   std::vector<ArchivedTable> partial_tables;  // Those with a `read_error`. See MetadataImage::check_partial_tables.
+  // Shared objects were not listed, so those that a catalog record names count as present.
+  bool omits_shared_objects = false;
 
+  // A permanent pack counts as present without a listing.
+  size_t get_copy_count(const Extent& extent) const;
   // Adds one copy of a file.
   void add_file(const SegmentFileTable& table);
   void add_archived_file(const ArchivedTable& table);
   bool is_every_copy_damaged(SegmentFileId file) const;
 };
+
+// Returns the indexes of the directories that may have shared objects or their summaries. Blocks.
+Result<std::vector<size_t>> list_used_directories(ObjectStore& store);
 
 // Reads the tables of one of the archive's kArchiveDirectoryCount directories, and changes nothing. A damaged table has
 // only its file's id: reads do not need the table, so the file may still serve the extents that the catalog names.
@@ -55,7 +73,7 @@ Result<void> visit_archived_events(ObjectStore& store, StoryId story, const Exte
 Result<std::map<StoryId, Timestamp>> read_archived_deletions(ObjectStore& store, const StoredFiles& files,
                                                              Timestamp start);
 
-// Reads the object that read_archive_tables uses for `file` whole. Returns false if it is missing or damaged. Blocks.
-Result<bool> is_archived_file_intact(ObjectStore& store, SegmentFileId file);
+// Reads the whole pack, or the object that read_archive_tables uses. Returns false if it is missing or damaged. Blocks.
+Result<bool> is_archived_file_intact(ObjectStore& store, const Extent& extent);
 
 }  // namespace storylog

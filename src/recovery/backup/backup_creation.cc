@@ -1,13 +1,13 @@
 #include "recovery/backup/backup_creation.h"
 
-#include <atomic>
-
 #include "core/logging.h"
+#include "metadata/keys.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
-#include "recovery/backup/object_transfer.h"
+#include "recovery/backup/pack_backup.h"
 #include "recovery/metadata_image.h"
+#include "recovery/pack_search.h"
 #include "storage/object_keys.h"
 
 namespace storylog {
@@ -53,6 +53,11 @@ class BackupPass {
     result_.backup = {.manifest = {.cluster = request.cluster}};
   }
 
+  ~BackupPass() {
+    result_.copied_object_count += copier_ ? copier_->get_copied_object_count() : 0;
+    result_.copied_bytes += copier_ ? copier_->get_copied_bytes() : 0;
+  }
+
   Result<void> copy_archive() {
     if (auto locked = lock_.acquire(); !locked) return locked;
     if (auto listed = list_stored_objects(); !listed) return listed;
@@ -67,8 +72,12 @@ class BackupPass {
       std::ranges::move(*listing, std::back_inserter(objects));
     }
     if (auto copied = copy_objects(objects); !copied) return copied;
+    // Shared objects become packs, and never the reverse.
+    Result<MirrorObject> mirror = load_copied_mirror();
+    if (!mirror) return mirror.error();
+    if (auto copied = copy_packs(mirror->values); !copied) return copied;
     result_.has_finished_pass = true;
-    if (auto checked = check_history(); !checked) return checked;
+    if (auto checked = check_history(std::move(*mirror)); !checked) return checked;
     Result<ArchiveVerification> report = check_completeness();
     const Result<bool> has_added = report ? add_earlier_copies(report->losses) : report.error();
     if (!has_added) return has_added.error();
@@ -101,13 +110,11 @@ class BackupPass {
   Result<void> list_stored_objects() {
     Result<std::set<std::string>> keys = read_deletion_intents(location_);
     if (!keys) return keys.error();
-    deletable_keys_ = std::move(*keys);
+    copier_.emplace(archive_, location_, lock_, std::move(*keys));
     const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(location_, kStoredObjectPrefix);
     if (!listing) return listing.error();
     for (const ObjectInfo& stored : *listing) {
-      const std::optional<BackupObject> object = parse_stored_key(stored);
-      if (object && !object->is_damaged && !deletable_keys_.contains(stored.key))
-        stored_objects_.emplace(object->key, *object);
+      if (const auto object = copier_->parse_reusable_key(stored)) stored_objects_.emplace(object->key, *object);
     }
     return {};
   }
@@ -153,6 +160,52 @@ class BackupPass {
     return visit_concurrently(new_objects, std::bind_front(&BackupPass::copy_object, this));
   }
 
+  Result<MirrorObject> load_copied_mirror() {
+    ManifestStore store(location_, result_.backup.objects);
+    Result<std::optional<MirrorObject>> copied = load_mirror(store);
+    if (!copied) return copied.error();
+    if (*copied) return std::move(**copied);
+    return Error{ErrorCode::kNotFound,
+                 "the archive has no metadata snapshot; a merger writes one within seconds of its start"};
+  }
+
+  // Without a readable backup of the cluster, the pass finds the stored packs by listing them.
+  Result<BackupObjects> load_previous_objects() {
+    if (request_.copies_all) return BackupObjects();
+    Result<Backup> previous = load_backup(location_, std::string(kLatestBackupName), request_.cluster);
+    if (!previous && previous.error().code == ErrorCode::kUnavailable) return previous.error();
+    return previous ? std::move(previous->objects) : BackupObjects();
+  }
+
+  Result<void> copy_packs(const MetadataValues& values) {
+    const Result<std::vector<StoryId>> listed_stories = list_pack_stories(archive_);
+    if (!listed_stories) return listed_stories.error();
+    const Result<BackupObjects> previous_objects = load_previous_objects();
+    if (!previous_objects) return previous_objects.error();
+    // The location may have packs of a story whose directory the archive has lost.
+    std::set<StoryId> ids(listed_stories->begin(), listed_stories->end());
+    for (auto entry = values.lower_bound(std::string(kStoryPathPrefix));
+         entry != values.end() && entry->first.starts_with(kStoryPathPrefix); ++entry)
+      ids.insert(parse_story_id_suffix(entry->first));
+    const std::vector stories(ids.begin(), ids.end());
+    const PackBackupContext context{archive_, location_, *copier_, *previous_objects, [this](SegmentFileId file) {
+                                      return (request_.copies_all && !result_.has_finished_pass) ||
+                                             suspect_files_.contains(file);
+                                    }};
+    return call_in_parallel(stories.size(), kTransferThreadCount, [&](size_t index) -> Result<void> {
+      const Result<CatalogVersion> catalog = read_catalog_version(values, stories[index]);
+      if (!catalog) return catalog.error();
+      const bool has_packs = std::ranges::binary_search(*listed_stories, stories[index]) ||
+                             std::ranges::any_of(catalog->record->extents, &Extent::is_pack);
+      Result<BackupObjects> objects =
+          has_packs ? copy_story_packs(context, stories[index], *catalog->record) : BackupObjects();
+      if (!objects) return objects.error();
+      const std::scoped_lock lock(mutex_);
+      result_.backup.objects.merge(*objects);
+      return {};
+    });
+  }
+
   // A damaged stored copy may be the reason why the previous pass has failed.
   bool needs_new_copy(const std::string& key) const {
     if (request_.copies_all && !result_.has_finished_pass) return true;
@@ -171,42 +224,24 @@ class BackupPass {
 
   // Thread-safe.
   Result<void> copy_object(const ObjectInfo& listed) {
-    if (auto held = lock_.check_held(); !held) return held;
-    const Result<std::string> content = archive_.read_object(listed.key, 0, listed.size_bytes);
-    if (!content && !is_object_lost(content.error()))
-      return make_error(content.error().code, "cannot read the archive object {}: {}", listed.key,
-                        content.error().message);
-    if (!content) {
-      ++vanished_count_;  // check_completeness decides whether the backup needs it.
-      return {};
-    }
-    BackupObject object{listed.key, listed.size_bytes, compute_hash128(*content),
-                        !has_valid_checksums(listed.key, *content)};
-    while (deletable_keys_.contains(object.make_stored_key())) ++object.copy_index;
-    if (auto stored = location_.put_object(object.make_stored_key(), *content); !stored) return stored;
+    const Result<std::optional<BackupObject>> object = copier_->copy_object(listed);
+    if (!object) return object.error();
     const std::scoped_lock lock(mutex_);
-    add_object(object);
-    ++result_.copied_object_count;
-    result_.copied_bytes += object.size_bytes;
+    if (*object) add_object(**object);
+    if (!*object) ++vanished_count_;  // check_completeness decides whether the backup needs it.
     return {};
   }
 
   void add_object(const BackupObject& object) { result_.backup.objects.insert_or_assign(object.key, object); }
 
   // If the archive was restored or rolled back during the pass, the later listings are of another history.
-  Result<void> check_history() {
-    ManifestStore store(location_, result_.backup.objects);
-    Result<std::optional<MirrorObject>> copied = load_mirror(store);
-    if (!copied) return copied.error();
-    if (!*copied)
-      return Error{ErrorCode::kNotFound,
-                   "the archive has no metadata snapshot; a merger writes one within seconds of its start"};
+  Result<void> check_history(MirrorObject copied) {
     BackupManifest& manifest = result_.backup.manifest;
-    manifest.has_unverified_history = has_unverified_history(**copied);
-    manifest.metadata_time = MetadataImage(std::move((*copied)->values)).get_known_through();
+    manifest.has_unverified_history = has_unverified_history(copied);
+    manifest.metadata_time = MetadataImage(std::move(copied.values)).get_known_through();
     const Result<std::optional<MirrorObject>> current = load_mirror(archive_);
     if (!current) return current.error();
-    if (*current && (*current)->recovery == (*copied)->recovery && (*current)->position >= (*copied)->position)
+    if (*current && (*current)->recovery == copied.recovery && (*current)->position >= copied.position)
       return {};
     return Error{ErrorCode::kUnavailable, "the archive was recovered, restored or rolled back during the backup"};
   }
@@ -222,9 +257,9 @@ class BackupPass {
       const auto current = result_.backup.objects.find(key);
       if (current != result_.backup.objects.end() && !current->second.is_damaged) continue;
       if (!files.contains(parse_object_file(key))) continue;
-      const Result<std::optional<std::string>> content = read_stored_object(location_, stored);
-      if (!content) return content.error();
-      if (!*content || compute_hash128(**content) != stored.hash) continue;
+      const Result<bool> is_intact = copier_->check_stored_copy(stored);
+      if (!is_intact) return is_intact;
+      if (!*is_intact) continue;
       add_object(stored);
       has_added = true;
     }
@@ -239,9 +274,9 @@ class BackupPass {
   const std::set<SegmentFileId> suspect_files_;
   BackupLock lock_;
   std::multimap<std::string, BackupObject> stored_objects_;  // By their keys in the archive.
-  std::set<std::string> deletable_keys_;                     // See DeletionIntent.
-  std::atomic<size_t> vanished_count_ = 0;
-  std::mutex mutex_;  // Guards `result_` during copy_objects.
+  std::optional<ObjectCopier> copier_;
+  size_t vanished_count_ = 0;
+  std::mutex mutex_;  // Guards `result_` and `vanished_count_` during copies.
 };
 
 }  // namespace
@@ -252,8 +287,8 @@ Result<CreatedBackup> create_backup(ObjectStore& archive, ObjectStore& location,
   std::set<std::string> previous_losses;
   for (int pass_index = 0, failure_count = 0; pass_index < kMaxPassCount; ++pass_index) {
     if (pass_index > 0) std::this_thread::sleep_for(request.pass_interval);
-    BackupPass pass(archive, location, request, pass_index, result);
-    Result<void> status = pass.copy_archive();
+    std::optional<BackupPass> pass(std::in_place, archive, location, request, pass_index, result);
+    Result<void> status = pass->copy_archive();
     if (status) {
       // The cluster deletes an object only after its metadata or another object makes up for it, so a loss that the
       // next pass has too is the archive's own.
@@ -264,8 +299,9 @@ Result<CreatedBackup> create_backup(ObjectStore& archive, ObjectStore& location,
         previous_losses = std::move(losses);
         continue;
       }
-      status = pass.commit_backup();
+      status = pass->commit_backup();
     }
+    pass.reset();
     if (status) return CreatedBackup(std::move(result));
     if (++failure_count == kMaxFailedPassCount) return status.error();
     STORYLOG_LOG(kWarning, "repeating the pass over the archive: {}", status.error().message);

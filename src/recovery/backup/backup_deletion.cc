@@ -4,7 +4,7 @@
 #include <set>
 
 #include "core/format.h"
-#include "recovery/backup/backup_manifest.h"
+#include "recovery/backup/backup_subtrees.h"
 #include "recovery/backup/object_transfer.h"
 #include "storage/object_keys.h"
 
@@ -15,7 +15,7 @@ constexpr size_t kMaxIntentKeyCount = 1000;  // The intent of an interrupted cal
 
 struct DeletionPlan {
   std::set<std::string> deleted_names;
-  std::set<std::string> kept_keys;  // Of stored objects.
+  std::map<std::string, BackupObject> kept_objects;  // By stored key. Without those that subtree indexes list.
 };
 
 Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest& request) {
@@ -47,20 +47,24 @@ Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest&
       return make_error(objects.error().code, "nothing was deleted, because the objects of backup {} are unknown: {}",
                         name, objects.error().message);
     }
-    for (const BackupObject& index : manifest->indexes) plan.kept_keys.insert(index.make_stored_key());
-    for (const auto& [key, object] : *objects) plan.kept_keys.insert(object.make_stored_key());
+    for (const BackupObject& index : manifest->indexes) plan.kept_objects.emplace(index.make_stored_key(), index);
+    for (const auto& [key, object] : *objects) plan.kept_objects.emplace(object.make_stored_key(), object);
   }
   return plan;
 }
 
-Result<std::vector<ObjectInfo>> list_unused_objects(ObjectStore& location, const DeletionPlan& plan) {
-  Result<std::vector<ObjectInfo>> objects = list_all_prefixes(location, kStoredObjectPrefix);
-  const Result<std::vector<ObjectInfo>> indexes =
-      objects ? list_prefix(location, {kIndexPrefix}, kStoredObjectPrefix) : objects.error();
-  if (!indexes) return indexes.error();
-  objects->insert(objects->end(), indexes->begin(), indexes->end());
+Result<std::vector<ObjectInfo>> list_unused_objects(ObjectStore& location, const BackupPart& kept) {
+  Result<std::vector<ObjectInfo>> objects = kept.list_objects(location, kStoredObjectPrefix);
+  if (objects && kept.start_after.empty()) {
+    const Result<std::vector<ObjectInfo>> indexes = list_prefix(location, {kIndexPrefix}, kStoredObjectPrefix);
+    if (!indexes) return indexes;
+    objects->insert(objects->end(), indexes->begin(), indexes->end());
+  }
+  if (!objects) return objects;
+  std::set<std::string> kept_keys(kept.index_keys.begin(), kept.index_keys.end());
+  for (const BackupObject& object : kept.objects) kept_keys.insert(object.make_stored_key());
   std::erase_if(*objects, [&](const ObjectInfo& object) {
-    return plan.kept_keys.contains(object.key) || !parse_stored_key({std::string(get_final_key(object.key))});
+    return kept_keys.contains(object.key) || !parse_stored_key({std::string(get_final_key(object.key))});
   });
   return objects;
 }
@@ -86,23 +90,32 @@ Result<void> delete_batch(ObjectStore& location, BackupLock& lock, uint64_t id, 
 Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request) {
   BackupLock lock(location, BackupLock::Kind::kDeletion, request.random_bits, request.lock_lease);
   if (auto locked = lock.acquire(); !locked) return locked.error();
-  const Result<DeletionPlan> plan = plan_deletion(location, request);
-  const Result<std::vector<ObjectInfo>> objects = plan ? list_unused_objects(location, *plan) : plan.error();
-  if (!objects) return objects.error();
+  Result<DeletionPlan> plan = plan_deletion(location, request);
+  if (!plan) return plan.error();
   // The manifests go first, so an interruption leaves no backup without its objects.
   for (const std::string& name : plan->deleted_names) {
     if (auto deleted = delete_backup_manifest(location, name); !deleted) return deleted.error();
   }
-  Result<void> status;
-  for (size_t offset = 0; status && offset < objects->size(); offset += kMaxIntentKeyCount) {
-    status = delete_batch(location, lock, request.random_bits + offset,
-                          std::span(*objects).subspan(offset, std::min(kMaxIntentKeyCount, objects->size() - offset)));
-  }
+  DeletedBackups result{{plan->deleted_names.begin(), plan->deleted_names.end()}};
+  std::vector<BackupObject> roots;
+  for (auto& [stored_key, object] : std::exchange(plan->kept_objects, {})) roots.push_back(std::move(object));
+  std::ranges::stable_sort(roots, {}, &BackupObject::key);
+  Result<void> status = visit_backup_parts(location, roots, [&](const BackupPart& part) -> Result<void> {
+    const Result<std::vector<ObjectInfo>> objects = list_unused_objects(location, part);
+    if (!objects) return objects.error();
+    for (std::span<const ObjectInfo> rest = *objects; !rest.empty();) {
+      const std::span<const ObjectInfo> batch = rest.first(std::min(kMaxIntentKeyCount, rest.size()));
+      if (auto deleted = delete_batch(location, lock, request.random_bits + result.object_count, batch); !deleted)
+        return deleted;
+      result.object_count += batch.size();
+      for (const ObjectInfo& object : batch) result.size_bytes += object.size_bytes;
+      rest = rest.subspan(batch.size());
+    }
+    return {};
+  });
   if (status) status = lock.check_held();
   if (status) status = delete_temporary_manifests(location);
   if (!status) return status.error();
-  DeletedBackups result{{plan->deleted_names.begin(), plan->deleted_names.end()}, objects->size()};
-  for (const ObjectInfo& object : *objects) result.size_bytes += object.size_bytes;
   return result;
 }
 

@@ -127,8 +127,10 @@ Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupMan
     if (!index) return index.error();
     for (const BackupObject& object : index->objects) objects.emplace_hint(objects.end(), object.key, object);
   }
-  if (objects.size() == manifest.object_count) return objects;
-  return make_error(ErrorCode::kDataLoss, "the backup's indexes have object_count={}, expected {}", objects.size(),
+  uint64_t object_count = 0;
+  for (const auto& [key, object] : objects) object_count += object.count_archive_objects();
+  if (object_count == manifest.object_count) return objects;
+  return make_error(ErrorCode::kDataLoss, "the backup's indexes have object_count={}, expected {}", object_count,
                     manifest.object_count);
 }
 
@@ -148,8 +150,9 @@ Result<void> write_backup_indexes(ObjectStore& location, Backup& backup) {
   BackupIndex index;
   for (const auto& [key, object] : backup.objects) {
     index.objects.push_back(object);
-    manifest.size_bytes += object.size_bytes;
-    if (++manifest.object_count < backup.objects.size() && index.objects.size() < kMaxObjectsPerIndex) continue;
+    manifest.object_count += object.count_archive_objects();
+    manifest.size_bytes += object.count_archive_bytes();
+    if (key != backup.objects.rbegin()->first && index.objects.size() < kMaxObjectsPerIndex) continue;
     const std::string content = seal_record(std::exchange(index, {}));
     // With the name in its key, no two backups share an index, so the damage of one costs a single backup.
     const BackupObject stored{std::string(kIndexPrefix) + backup.name, content.size(), compute_hash128(content)};

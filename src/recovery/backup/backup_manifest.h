@@ -20,17 +20,30 @@ constexpr std::string_view kStoredObjectPrefix = "objects/";
 constexpr std::string_view kIndexPrefix = "indexes/";  // Below kStoredObjectPrefix.
 constexpr std::string_view kLatestBackupName = "latest";
 
+// Describes what a subtree index lists, at any level. See backup_subtrees.h.
+struct BackupSubtree {
+  uint64_t object_count = 0;
+  uint64_t size_bytes = 0;
+  Timestamp expired_through;  // The packs that end at or before it are omitted.
+  bool is_complete = false;   // The manifest and all other packs were intact.
+
+  STORYLOG_FIELDS((1, object_count), (2, size_bytes), (3, expired_through), (4, is_complete))
+};
+
 struct BackupObject {
   std::string key;  // In the archive.
   uint64_t size_bytes = 0;
   Hash128 hash;
   bool is_damaged = false;  // It failed its own checksum in the archive. Its other blocks may still be readable.
   uint64_t copy_index = 0;  // Above 0 if the stored keys with lower indexes were in a DeletionIntent.
+  std::optional<BackupSubtree> subtree;  // Set if it is a subtree index, and no archive object.
 
+  uint64_t count_archive_objects() const { return subtree ? subtree->object_count : 1; }
+  uint64_t count_archive_bytes() const { return subtree ? subtree->size_bytes : size_bytes; }
   // Returns the key in the backup location.
   std::string make_stored_key() const;
 
-  STORYLOG_FIELDS((1, key), (2, size_bytes), (3, hash), (4, is_damaged), (135, copy_index))
+  STORYLOG_FIELDS((1, key), (2, size_bytes), (3, hash), (4, is_damaged), (135, copy_index), (136, subtree))
 };
 
 using BackupObjects = std::map<std::string, BackupObject>;  // By their keys in the archive.
@@ -44,8 +57,6 @@ struct BackupIndex {
 };
 
 struct BackupManifest {
-  // A release that also finds a backup's objects elsewhere, such as in its catalog, must raise this. Earlier releases
-  // then neither restore such a backup nor delete any stored object beside it.
   static constexpr uint8_t kFormatVersion = 1;
 
   ClusterId cluster;
@@ -75,7 +86,7 @@ struct DeletionIntent {
 struct Backup {
   std::string name;
   BackupManifest manifest;
-  BackupObjects objects;
+  BackupObjects objects;  // Without those that subtree indexes list.
 };
 
 // The inverse of BackupObject::make_stored_key. Returns nullopt for any other key.

@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "core/names.h"
+#include "merger/files/pack_key.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/object_transfer.h"
@@ -63,28 +64,29 @@ class Restore {
       if (!objects) return objects.error();
       if (!objects->empty()) return DestinationState::kRemains;
     }
-    return DestinationState::kEmpty;
+    const Result<bool> has_events = has_any_segment();
+    if (!has_events) return has_events.error();
+    return *has_events ? DestinationState::kRemains : DestinationState::kEmpty;
   }
 
   // Returns whether `archive` has no object that the backup lacks, and intact copies of all that it has.
   Result<bool> is_already_restored(ObjectStore& archive) {
-    const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
-    if (!listing) return listing.error();
-    if (listing->size() != backup_.objects.size() ||
-        !std::ranges::all_of(*listing, std::bind_front(&Restore::has_expected_size, this)))
-      return false;
-    const Result<void> compared =
-        visit_concurrently(*listing, [&](const ObjectInfo& object) { return compare_object(archive, object); });
+    const Result<void> compared = visit_parts(archive, [&](const BackupPart& part) -> Result<void> {
+      if (present_sizes_.size() != part.objects.size() || !part.lost_index_keys.empty())
+        return Error{ErrorCode::kDataLoss, "the archive has other objects"};
+      return visit_part_objects(part, [&](const BackupObject& object) {
+        return has_expected_size(object) ? compare_object(archive, object)
+                                         : make_error(ErrorCode::kDataLoss, "the archive lacks {}", object.key);
+      });
+    });
     if (!compared && !is_object_lost(compared.error())) return compared.error();
     return compared.has_value();
   }
 
   // Returns the stored objects that copy_objects would report as damaged, and changes nothing.
   Result<std::vector<std::string>> list_damaged_keys(ObjectStore& archive) {
-    if (auto listed = list_present_objects(archive); !listed) return listed.error();
     std::vector<std::string> keys;
-    const auto check_object = [&](const ObjectInfo& listed) -> Result<void> {
-      const BackupObject& object = backup_.objects.at(listed.key);
+    const auto check_object = [&](const BackupObject& object) -> Result<void> {
       const Result<std::optional<std::string>> content = read_stored_object(location_, object);
       if (content && *content && compute_hash128(**content) == object.hash) return {};
       if (has_intact_copy(archive, object)) return {};
@@ -93,8 +95,11 @@ class Restore {
       keys.push_back(object.make_stored_key());
       return {};
     };
-    if (auto checked = visit_concurrently(list_backup_objects(backup_.objects), check_object); !checked)
-      return checked.error();
+    const Result<void> checked = visit_parts(archive, [&](const BackupPart& part) {
+      keys.insert(keys.end(), part.lost_index_keys.begin(), part.lost_index_keys.end());
+      return visit_part_objects(part, check_object);
+    });
+    if (!checked) return checked.error();
     std::ranges::sort(keys);
     return keys;
   }
@@ -104,17 +109,26 @@ class Restore {
 
   // `archive` requires the markers of an unfinished restore.
   Result<RestoredBackup> copy_objects(ObjectStore& archive) {
-    if (auto listed = list_present_objects(archive); !listed) return listed.error();
-    const auto copy = [&](const ObjectInfo& object) { return copy_object(archive, backup_.objects.at(object.key)); };
-    if (auto copied = visit_concurrently(list_backup_objects(backup_.objects), copy); !copied) return copied.error();
+    const Result<void> copied = visit_parts(archive, [&](const BackupPart& part) {
+      std::ranges::copy(part.lost_index_keys, std::back_inserter(result_.damaged_keys));
+      return visit_part_objects(part, [&](const BackupObject& object) { return copy_object(archive, object); });
+    });
+    if (!copied) return copied.error();
     std::ranges::sort(result_.damaged_keys);
     result_.is_finished = result_.damaged_keys.empty() || options_.allows_damage;
     if (!result_.is_finished) return result_;
-    Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
-    if (!listing) return listing.error();
-    std::erase_if(*listing, [this](const ObjectInfo& object) { return backup_.objects.contains(object.key); });
-    const auto delete_object = [&](const ObjectInfo& object) { return archive.delete_object(object.key); };
-    if (auto deleted = visit_concurrently(*listing, delete_object, UINT64_MAX); !deleted) return deleted.error();
+    const auto delete_objects = [&](const Result<std::vector<ObjectInfo>>& objects) {
+      const auto delete_object = [&](const ObjectInfo& object) { return archive.delete_object(object.key); };
+      return objects ? visit_concurrently(*objects, delete_object, UINT64_MAX) : objects.error();
+    };
+    Result<void> deleted = visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) {
+      Result<std::vector<ObjectInfo>> listing = part.list_objects(archive);
+      if (listing) std::erase_if(*listing, [&](const ObjectInfo& object) { return part.find_object(object.key) != nullptr; });
+      return delete_objects(listing);
+    });
+    // A backup has no id files, and those of the replaced history have ids that the restored one lacks.
+    if (deleted) deleted = delete_objects(archive.list_tree("ids/"));
+    if (!deleted) return deleted.error();
     return result_;
   }
 
@@ -123,19 +137,21 @@ class Restore {
     return owner.make_marker_key(index, members_.size());
   }
 
-  Result<void> list_present_objects(ObjectStore& archive) {
-    const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(archive);
-    if (!listing) return listing.error();
-    present_sizes_.clear();
-    for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;
-    return {};
+  // Sets `present_sizes_` for each part.
+  Result<void> visit_parts(ObjectStore& archive, const std::function<Result<void>(const BackupPart&)>& visit) {
+    return visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) -> Result<void> {
+      const Result<std::vector<ObjectInfo>> listing = part.list_objects(archive);
+      if (!listing) return listing.error();
+      present_sizes_.clear();
+      for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;
+      return visit(part);
+    });
   }
 
   Result<bool> has_any_segment() const {
     for (const ArchiveMember& member : members_) {
-      for (const ArchivePrefix& prefix : kContentPrefixes) {
-        if (!prefix.has_directories) continue;
-        const Result<std::vector<ObjectInfo>> objects = list_prefix(*member.store, prefix);
+      for (const char* prefix : {kPackPrefix, "summaries/", "segments/", "rewritten/"}) {
+        const Result<std::vector<ObjectInfo>> objects = member.store->list_range(prefix, "", 1);
         if (!objects) return objects.error();
         if (!objects->empty()) return true;
       }
@@ -161,16 +177,16 @@ class Restore {
     return {};
   }
 
-  bool has_expected_size(const ObjectInfo& object) const {
-    const auto expected = backup_.objects.find(object.key);
-    return expected != backup_.objects.end() && expected->second.size_bytes == object.size_bytes;
+  bool has_expected_size(const BackupObject& object) const {
+    const auto size_bytes = present_sizes_.find(object.key);
+    return size_bytes != present_sizes_.end() && size_bytes->second == object.size_bytes;
   }
 
   // Returns kDataLoss if the archive's object differs from the backup's.
-  Result<void> compare_object(ObjectStore& archive, const ObjectInfo& object) const {
+  static Result<void> compare_object(ObjectStore& archive, const BackupObject& object) {
     const Result<std::string> content = archive.read_object(object.key, 0, object.size_bytes);
     if (!content) return content.error();
-    if (compute_hash128(*content) == backup_.objects.at(object.key).hash) return {};
+    if (compute_hash128(*content) == object.hash) return {};
     return make_error(ErrorCode::kDataLoss, "archive object {} differs from the backup's", object.key);
   }
 
@@ -179,7 +195,7 @@ class Restore {
     const auto size_bytes = present_sizes_.find(object.key);
     if (size_bytes == present_sizes_.end()) return false;
     if (!object.is_damaged)
-      return size_bytes->second == object.size_bytes && compare_object(archive, {object.key, object.size_bytes});
+      return has_expected_size(object) && compare_object(archive, object);
     // The archive may have been repaired since the backup.
     const Result<std::string> content = archive.read_object(object.key, 0, size_bytes->second);
     return content && has_valid_checksums(object.key, *content);
@@ -208,7 +224,7 @@ class Restore {
   const std::vector<ArchiveMember> members_;
   const LocationOwner restore_owner_;
   const LocationOwner cluster_owner_ = LocationOwner::make_archive(backup_.manifest.cluster);
-  std::map<std::string, uint64_t> present_sizes_;  // Of the objects that the destination had, by key.
+  std::map<std::string, uint64_t> present_sizes_;  // Of the destination's objects in the current part, by key.
   std::mutex mutex_;
   RestoredBackup result_;
 };

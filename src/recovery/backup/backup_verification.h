@@ -1,19 +1,15 @@
 #pragma once
 
 #include "recovery/archive_verification.h"
-#include "recovery/backup/backup_manifest.h"
-#include "schema/catalog.h"
+#include "recovery/backup/backup_subtrees.h"
+#include "recovery/object_checksums.h"
 
 namespace storylog {
 
-// Returns zero unless `key` is that of a segment file's original object or of a successor.
-SegmentFileId parse_object_file(std::string_view key);
-
-// Checks an archive object's own checksums. Markers and redirects have none, and only their keys matter.
-bool has_valid_checksums(const std::string& key, std::string_view content);
-
-// Runs verify_archive on `objects`, but reads only the tables of those that are not marked as damaged. Blocks.
-Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects);
+// Runs verify_archive on `objects` without `hidden_keys`. Of the objects that are not marked as damaged, it reads only the
+// tables of shared ones and of recent packs. Blocks.
+Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects,
+                                           std::set<std::string> hidden_keys = {});
 
 struct BackupVerification {
   std::vector<std::string> damaged_keys;  // Of the stored objects that are missing, or differ from their hashes.
@@ -26,6 +22,7 @@ Result<BackupVerification> verify_backup(ObjectStore& location, const Backup& ba
 // Reads the stored copy of `object`, bypassing the page cache. Returns nullopt if it is missing or truncated. Blocks.
 Result<std::optional<std::string>> read_stored_object(ObjectStore& location, const BackupObject& object);
 
-std::vector<ObjectInfo> list_backup_objects(const BackupObjects& objects);
+// Calls `visit` for each object of `part`, as visit_concurrently does.
+Result<void> visit_part_objects(const BackupPart& part, const std::function<Result<void>(const BackupObject&)>& visit);
 
 }  // namespace storylog

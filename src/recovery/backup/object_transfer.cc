@@ -1,11 +1,10 @@
 #include "recovery/backup/object_transfer.h"
 
 #include <algorithm>
-#include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "merger/files/archive_objects.h"
+#include "recovery/parallel_calls.h"
 
 namespace storylog {
 
@@ -47,32 +46,10 @@ Result<std::vector<ObjectInfo>> list_all_prefixes(ObjectStore& store, std::strin
 
 Result<void> visit_concurrently(std::span<const ObjectInfo> objects,
                                 const std::function<Result<void>(const ObjectInfo&)>& visit, uint64_t max_bytes) {
-  std::mutex mutex;
-  std::condition_variable call_ended;
-  size_t next_index = 0;
-  uint64_t used_bytes = 0;
-  Result<void> status;
-  const auto is_finished = [&] { return !status || next_index == objects.size(); };
-  const auto may_start = [&] { return used_bytes == 0 || used_bytes + objects[next_index].size_bytes <= max_bytes; };
-  const auto visit_objects = [&] {
-    std::unique_lock lock(mutex);
-    while (true) {
-      call_ended.wait(lock, [&] { return is_finished() || may_start(); });
-      if (is_finished()) return;
-      const ObjectInfo& object = objects[next_index++];
-      used_bytes += object.size_bytes;
-      lock.unlock();
-      Result<void> visited = visit(object);
-      lock.lock();
-      used_bytes -= object.size_bytes;
-      if (status) status = std::move(visited);
-      call_ended.notify_all();
-    }
-  };
-  std::vector<std::jthread> threads(std::min(kTransferThreadCount, objects.size()));
-  for (std::jthread& thread : threads) thread = std::jthread(visit_objects);
-  threads.clear();
-  return status;
+  ByteBudget budget(max_bytes);
+  return call_in_parallel(objects.size(), kTransferThreadCount, [&](size_t index) {
+    return budget.run_within(objects[index].size_bytes, [&] { return visit(objects[index]); });
+  });
 }
 
 }  // namespace storylog

@@ -28,7 +28,7 @@ constexpr std::array<ArchivePrefix, 5> kContentPrefixes = {
 // Returns the objects at any depth below `root` + `prefix`, sorted by key.
 Result<std::vector<ObjectInfo>> list_prefix(ObjectStore& store, const ArchivePrefix& prefix,
                                             std::string_view root = {});
-// The same for all prefixes of a backup, in no particular order.
+// The same for all prefixes of a backup but that of the packs, in no particular order.
 Result<std::vector<ObjectInfo>> list_all_prefixes(ObjectStore& store, std::string_view root = {});
 
 // Calls `visit` for each object on kTransferThreadCount threads. The objects of the concurrent calls have at most

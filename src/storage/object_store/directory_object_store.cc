@@ -91,6 +91,18 @@ class DirectoryObjectStore final : public ObjectStore {
     return objects;
   }
 
+  Result<std::vector<std::string>> list_subdirectories(const std::string& prefix) override {
+    Result<std::vector<std::string>> names = reader_.list_directory(get_parent_path(get_path(prefix)));
+    if (is_not_found(names)) return std::vector<std::string>();
+    if (!names) return names;
+    // Only a readable size proves a file. The caller's listing of any other name reports its error.
+    std::erase_if(*names, [&](const std::string& name) {
+      const std::string path = get_path(prefix + name);
+      return name.starts_with('.') || (!reader_.list_directory(path) && get_file_size(path));
+    });
+    return sort_distinct_names(std::move(*names));
+  }
+
  private:
   Result<std::vector<ObjectInfo>> list_files(const std::string& prefix, bool is_recursive) {
     std::vector<ObjectInfo> objects;

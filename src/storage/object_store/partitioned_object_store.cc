@@ -118,11 +118,27 @@ class PartitionedObjectStore final : public ObjectStore {
     return objects;
   }
 
+  Result<std::vector<std::string>> list_subdirectories(const std::string& prefix) override {
+    if (auto valid = validate_prefix(prefix); !valid) return valid.error();
+    std::vector<std::string> names;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      const auto listing =
+          call_between_marker_checks(index, [&](ObjectStore& store) { return store.list_subdirectories(prefix); });
+      if (!listing) return listing.error();
+      names.insert(names.end(), listing->begin(), listing->end());
+    }
+    return sort_distinct_names(std::move(names));
+  }
+
  private:
+  static Result<void> validate_prefix(const std::string& prefix) {
+    if (!prefix.ends_with('/')) return make_error(ErrorCode::kInvalidArgument, "prefix={:?} must end with '/'", prefix);
+    return validate_key(prefix.substr(0, prefix.size() - 1));
+  }
+
   template <typename List>
   Result<std::vector<ObjectInfo>> list_members(const std::string& prefix, const List& list) {
-    if (!prefix.ends_with('/')) return make_error(ErrorCode::kInvalidArgument, "prefix={:?} must end with '/'", prefix);
-    if (const Result<void> result = validate_key(prefix.substr(0, prefix.size() - 1)); !result) return result.error();
+    if (auto valid = validate_prefix(prefix); !valid) return valid.error();
     std::vector<ObjectInfo> objects;
     for (size_t index = 0; index < members_.size(); ++index) {
       const auto listing = call_between_marker_checks(index, list);

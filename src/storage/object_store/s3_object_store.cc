@@ -108,9 +108,20 @@ class S3ObjectStore final : public ObjectStore {
     return list_pages(prefix, "", start_after, max_count);
   }
 
+  Result<std::vector<std::string>> list_subdirectories(const std::string& prefix) override {
+    std::vector<std::string> prefixes;
+    if (auto listed = list_pages(prefix, "delimiter=%2F&", {}, SIZE_MAX, &prefixes); !listed) return listed.error();
+    std::vector<std::string> names;
+    for (const std::string& path : prefixes) {
+      if (path.size() > prefix.size()) names.push_back(path.substr(prefix.size(), path.size() - prefix.size() - 1));
+    }
+    return sort_distinct_names(std::move(names));
+  }
+
  private:
   Result<std::vector<ObjectInfo>> list_pages(const std::string& prefix, std::string_view delimiter_parameter,
-                                             const std::string& start_after = {}, size_t max_count = SIZE_MAX) {
+                                             const std::string& start_after = {}, size_t max_count = SIZE_MAX,
+                                             std::vector<std::string>* common_prefixes = nullptr) {
     // The signature needs the parameters in alphabetical order.
     const std::string count_parameter = max_count < kMaxPageKeyCount ? fmt::format("max-keys={}&", max_count) : "";
     const std::string start_parameter = start_after.empty() ? "" : "&start-after=" + encode_query_value(start_after);
@@ -127,6 +138,7 @@ class S3ObjectStore final : public ObjectStore {
           });
       if (!result) return Error{ErrorCode::kUnavailable, result.error().message};
       objects.insert(objects.end(), page->objects.begin(), page->objects.end());
+      if (common_prefixes != nullptr) std::ranges::move(page->common_prefixes, std::back_inserter(*common_prefixes));
       if (objects.size() >= max_count) objects.resize(max_count);
       if (objects.size() == max_count || page->continuation_token.empty()) return objects;
       token_parameter = fmt::format("continuation-token={}&", encode_query_value(page->continuation_token));

@@ -47,6 +47,7 @@ std::optional<ListingPage> parse_listing_page(const std::string& body) {
     ListingPage page;
     for (const auto& [name, element] : result) {
       if (name == "Contents") page.objects.push_back({element.get<std::string>("Key"), element.get<uint64_t>("Size")});
+      if (name == "CommonPrefixes") page.common_prefixes.push_back(element.get<std::string>("Prefix"));
     }
     if (!result.get<bool>("IsTruncated")) return page;
     page.continuation_token = result.get<std::string>("NextContinuationToken");

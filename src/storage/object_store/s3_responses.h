@@ -12,6 +12,7 @@ namespace storylog::s3 {
 
 struct ListingPage {
   std::vector<ObjectInfo> objects;
+  std::vector<std::string> common_prefixes;
   std::string continuation_token;  // Empty on the last page.
 };
 

@@ -8,6 +8,7 @@
 #include "metadata/unknown_time.h"
 #include "recovery/archive_verification.h"
 #include "recovery/metadata_rebuild.h"
+#include "recovery/pack_search.h"
 #include "simulator/simulator.h"
 #include "storage/id_file/id_location.h"
 #include "storage/segment/segment_writer.h"
@@ -89,6 +90,11 @@ class BackupContentTest : public testing::Test {
     for (size_t index = kArchiveDirectoryCount; index-- > 0;) {
       const auto tables = read_archive_tables(store_, index);
       for (const SegmentFileTable& table : *tables) input.files.add_file(table);
+    }
+    const Result<std::vector<StoryId>> stories = list_pack_stories(store_);
+    for (const StoryId story : *stories) {
+      const Result<StoryPacks> packs = find_story_packs(store_, story, *image_.get_catalog_version(story).record);
+      for (const ArchivedTable& table : packs->tables) input.files.add_archived_file(table);
     }
     return MetadataImage(rebuild_metadata(std::move(input), &store_)->values);
   }

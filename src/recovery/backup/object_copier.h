@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+
+#include "recovery/backup/backup_lock.h"
+#include "recovery/backup/backup_manifest.h"
+#include "recovery/backup/object_transfer.h"
+#include "recovery/parallel_calls.h"
+
+namespace storylog {
+
+// Writes the stored objects of one pass of a backup. Blocks. Thread-safe.
+class ObjectCopier {
+ public:
+  // The references must outlive the copier. `lock` is held. For `deletable_keys`, see DeletionIntent.
+  ObjectCopier(ObjectStore& archive, ObjectStore& location, BackupLock& lock, std::set<std::string> deletable_keys)
+      : archive_(archive), location_(location), lock_(lock), deletable_keys_(std::move(deletable_keys)) {}
+
+  // Returns the object that the listed key of the location holds, if a backup may use it without reading it.
+  std::optional<BackupObject> parse_reusable_key(const ObjectInfo& stored) const;
+  // Returns nullopt if the archive no longer has the object.
+  Result<std::optional<BackupObject>> copy_object(const ObjectInfo& listed);
+  // Stores `content` as the object `key`.
+  Result<BackupObject> store_object(const std::string& key, std::string_view content, bool is_damaged = false);
+  // Returns whether the stored copy of `object` matches its hash.
+  Result<bool> check_stored_copy(const BackupObject& object);
+
+  uint64_t get_copied_object_count() const { return copied_object_count_; }
+  uint64_t get_copied_bytes() const { return copied_bytes_; }
+
+ private:
+  ObjectStore& archive_;
+  ObjectStore& location_;
+  BackupLock& lock_;
+  const std::set<std::string> deletable_keys_;
+  ByteBudget budget_{kMaxTransferBytes};
+  std::atomic<uint64_t> copied_object_count_ = 0;
+  std::atomic<uint64_t> copied_bytes_ = 0;
+};
+
+}  // namespace storylog

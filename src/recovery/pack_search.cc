@@ -1,0 +1,119 @@
+#include "recovery/pack_search.h"
+
+#include <charconv>
+#include <set>
+
+#include "core/logging.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/segment_locator.h"
+#include "merger/files/file_summary.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kCursorPageSize = 1000;
+
+// Returns whether one extent of `record` that needs no replacement covers the range of `pack`.
+bool is_superseded(const Extent& pack, const CatalogRecord& record, const std::set<SegmentFileId>& listed_files) {
+  const std::span<const Extent> extents = find_extents_from(record.extents, std::max(pack.start, record.expired_through));
+  if (extents.empty() || extents.front().end < pack.end) return false;
+  return extents.front().is_permanent() || listed_files.contains(extents.front().file);
+}
+
+// An S3 server may abort every read of a corrupted object, which is indistinguishable from a transient error.
+Result<ArchivedTable> read_partial_table(ObjectStore& store, const Extent& pack, const Error& read_error) {
+  Result<FileSummary> summary = read_file_summary(store, pack);
+  if (!summary) return read_error;
+  STORYLOG_LOG(kWarning, "cannot read archive object {}, so its summary is used: {}", make_pack_key(pack),
+               read_error.message);
+  return ArchivedTable{{.file = pack.file, .entries = std::move(summary->entries)}, read_error};
+}
+
+}  // namespace
+
+Result<std::vector<StoryId>> list_pack_stories(ObjectStore& store) {
+  const Result<std::vector<std::string>> names = store.list_subdirectories(kPackPrefix);
+  if (!names) return names.error();
+  std::vector<StoryId> stories;
+  for (const std::string& name : *names) {
+    StoryId story;
+    std::from_chars(name.data(), name.data() + name.size(), story.value, 16);
+    if (name == fmt::format("{:016x}", story)) stories.push_back(story);
+  }
+  return stories;
+}
+
+Result<PackListing> list_recent_packs(ObjectStore& store, StoryId story, const CatalogRecord& record) {
+  if (record.is_deleted()) return PackListing();
+  const auto temporary = std::ranges::find_if_not(record.extents, &Extent::is_permanent);
+  const Timestamp trusted_through = temporary != record.extents.end() ? temporary->start : record.merged_through;
+  Result<std::vector<ListedPack>> packs = list_packs(store, story, std::max(trusted_through, record.expired_through));
+  if (!packs) return packs.error();
+  std::set<SegmentFileId> published_files;
+  for (const Extent& extent : record.extents) published_files.insert(extent.file);
+  std::set<SegmentFileId> listed_files;
+  for (const ListedPack& pack : *packs) {
+    if (pack.find_object() != nullptr) listed_files.insert(pack.name.file);
+  }
+  PackListing listing;
+  for (ListedPack& pack : *packs) {
+    if (published_files.contains(pack.name.file)) {
+      listing.published_packs.push_back(std::move(pack));
+    } else if (pack.name.level == 0 && !is_superseded(pack.name, record, listed_files)) {
+      listing.unexplained_packs.push_back(std::move(pack));
+    }
+  }
+  return listing;
+}
+
+Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const CatalogRecord& record) {
+  const Result<PackListing> listing = list_recent_packs(store, story, record);
+  if (!listing) return listing.error();
+  StoryPacks packs;
+  for (const ListedPack& pack : listing->published_packs) {
+    if (pack.find_object() != nullptr) packs.tables.push_back({{.file = pack.name.file}});
+  }
+  for (const ListedPack& pack : listing->unexplained_packs) {
+    Result<SegmentFileTable> table = read_pack_table(store, pack);
+    if (table) {
+      packs.tables.push_back({std::move(*table)});
+    } else if (table.error().code != ErrorCode::kNotFound && table.error().code != ErrorCode::kDataLoss) {
+      Result<ArchivedTable> partial_table = read_partial_table(store, pack.name, table.error());
+      if (!partial_table) return partial_table.error();
+      packs.tables.push_back(std::move(*partial_table));
+    } else if (table.error().code == ErrorCode::kDataLoss ||
+               (pack.find_object() == nullptr && pack.find_object(kSummarySuffix) != nullptr)) {
+      packs.unreadable_packs.push_back({pack.name, table.error().message});
+    }
+  }
+  return packs;
+}
+
+Result<Manifest> read_archived_manifest(ObjectStore& store, StoryId story, const Extent& extent) {
+  RewrittenFilePointer rewritten_file;
+  Result<std::string> bytes = read_archived_ranges(store, extent, {extent.bytes}, rewritten_file);
+  Result<Manifest> manifest = bytes ? decode_manifest(story, *bytes) : bytes.error();
+  if (manifest || manifest.error().code != ErrorCode::kDataLoss) return manifest;
+  bytes = read_summarized_manifest(store, extent);
+  return bytes ? decode_manifest(story, *bytes) : bytes.error();
+}
+
+PackCursor::PackCursor(ObjectStore& store, StoryId story, std::string_view root)
+    : store_(store), root_(root), prefix_(root_ + make_pack_prefix(story)) {}
+
+Result<std::vector<ObjectInfo>> PackCursor::find_objects(const Extent& pack) {
+  const std::string stem = root_ + make_pack_key(pack, ".");
+  const bool is_on_page = page_start_ && *page_start_ <= stem &&
+                          (page_.size() < kCursorPageSize || page_.back().key.compare(0, stem.size(), stem) > 0);
+  if (!is_on_page) {
+    Result<std::vector<ObjectInfo>> page = store_.list_range(prefix_, stem, kCursorPageSize);
+    if (!page) return page;
+    page_start_ = stem;
+    page_ = std::move(*page);
+  }
+  const auto first = std::ranges::lower_bound(page_, stem, {}, &ObjectInfo::key);
+  const auto has_stem = [&](const ObjectInfo& object) { return object.key.starts_with(stem); };
+  return std::vector(first, std::find_if_not(first, page_.end(), has_stem));
+}
+
+}  // namespace storylog
