@@ -24,7 +24,8 @@ ArchiveScan::ArchiveScan(ObjectStore& store, Timestamp start, Timestamp end, siz
 
 void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter,
                             Timestamp complete_through) {
-  if (skips_lost_ && selector_.get_selection().mode != SelectionMode::kAll) queries_.push_back({story, start, filter, complete_through});
+  if (skips_lost_ && selector_.get_selection().mode != SelectionMode::kAll)
+    queries_.push_back({story, start, filter, complete_through});
   if (start >= end_) {
     // An empty range has no events, but its verdict still states a time below which the story is final.
     if (complete_through >= end_) return;

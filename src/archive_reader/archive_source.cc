@@ -232,8 +232,9 @@ Result<bool> ArchiveSource::relocate_lost_range(StoryReloader& reloader) {
   if (!story || *story == nullptr) return story ? Result<bool>(false) : story.error();
   const CatalogRecord& catalog = (*story)->catalog;
   if ((*story)->record.state >= StoryState::kDeleting || catalog.expired_through > query_.start.timestamp) {
-    return make_error(ErrorCode::kExpired, "the events of story {} from {} on expired or were deleted during the replay",
-                      get_story_path(), query_.start.timestamp);
+    return make_error(ErrorCode::kExpired,
+                      "the events of story {} from {} on expired or were deleted during the replay", get_story_path(),
+                      query_.start.timestamp);
   }
   const Timestamp end = std::min(complete_through_, query_.end);
   const auto is_needed_gap = [&](const Extent& extent) {

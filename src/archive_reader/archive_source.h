@@ -74,7 +74,7 @@ class ArchiveSource : public PageBuffer {
   SegmentQuery query_;  // Its start is the fetch position.
   Steps steps_;
   bool has_fetched_ = false;
-  SegmentFileId relocated_file_;  // Of the last call of relocate_lost_range.
+  SegmentFileId relocated_file_;                     // Of the last call of relocate_lost_range.
   std::vector<Result<RecordWindow>> fetched_pages_;  // Of the first steps.
 };
 

@@ -351,8 +351,7 @@ class Verifier {
       if (manifest) return add_manifest_losses(story, *manifest, explained_times, losses);
       if (manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
     }
-    ArchiveLoss& loss =
-        losses.emplace_back(ArchiveLoss{.cause = "the catalog has this range, but no object holds it"});
+    ArchiveLoss& loss = losses.emplace_back(ArchiveLoss{.cause = "the catalog has this range, but no object holds it"});
     if (extent.file) loss.object_key = make_archive_key(extent);
     for (const auto& interval : missing_times) {
       loss.ranges.push_back(
@@ -429,9 +428,10 @@ Result<ArchiveVerification> verify_archive(ObjectStore& store, const Verificatio
   if (!report || !content) return report;
   // The archived catalog lags, so it may name none of the lost objects. A chronicle's registry never expires.
   const auto is_live = [](const ArchivedStory& story) { return story.record.state != StoryState::kDeleted; };
-  if (report->losses.empty() && report->object_count == 0 && !options.is_partial() && std::ranges::any_of(content->stories, is_live)) {
+  if (report->losses.empty() && report->object_count == 0 && !options.is_partial() &&
+      std::ranges::any_of(content->stories, is_live)) {
     return Error{ErrorCode::kNotFound,
-                 "the archive has stories, but no object with events; they are lost or not archived yet"};
+                 "the archive has stories, but no object in packs/ or segments/; they are lost or not archived yet"};
   }
   if (report->losses.empty()) return report;
   // A running cluster may have deleted objects meanwhile: expired ones, and unpublished copies of others.

@@ -47,11 +47,11 @@ struct VerificationOptions {
   bool is_partial() const { return since != Timestamp::min() || !resume_after.empty(); }
 };
 
-// Reads every shared object in `store` and every pack that its catalog needs, and returns the ranges that a restore could not read. It needs no cluster, and
-// one may be running. An object is no loss if its ranges have expired or the rebuilt catalog has intact objects for
-// them, as after an upload that was never published. Missing or damaged metadata is a loss without ranges, and a range
-// that the cluster has published as lost is none. Blocks. Fails if the store does, and with kNotFound if there are
-// stories but nothing to verify.
+// Reads every shared object in `store` and every pack that its catalog needs, and returns the ranges that a restore
+// could not read. It needs no cluster, and one may be running. An object is no loss if its ranges have expired or the
+// rebuilt catalog has intact objects for them, as after an upload that was never published. Missing or damaged metadata
+// is a loss without ranges, and a range that the cluster has published as lost is none. Blocks. Fails if the store
+// does, and with kNotFound if there are stories but nothing to verify.
 Result<ArchiveVerification> verify_archive(ObjectStore& store, const VerificationOptions& options = {});
 
 }  // namespace storylog

@@ -53,16 +53,17 @@ Result<UnreadablePacks> add_packs(ObjectStore& store, MetadataImage& image, cons
   });
   std::mutex mutex;
   UnreadablePacks unreadable_packs;
-  const Result<void> added = call_in_parallel(stories->size(), kPackSearchThreadCount, [&](size_t index) -> Result<void> {
-    const StoryId story = (*stories)[index];
-    const Result<CatalogVersion> catalog = read_catalog_version(image.get_values(), story);
-    Result<StoryPacks> packs = catalog ? find_story_packs(store, story, *catalog->record) : catalog.error();
-    if (!packs) return packs.error();
-    const std::scoped_lock lock(mutex);
-    for (const ArchivedTable& table : packs->tables) files.add_archived_file(table);
-    if (!packs->unreadable_packs.empty()) unreadable_packs[story] = std::move(packs->unreadable_packs);
-    return {};
-  });
+  const Result<void> added =
+      call_in_parallel(stories->size(), kPackSearchThreadCount, [&](size_t index) -> Result<void> {
+        const StoryId story = (*stories)[index];
+        const Result<CatalogVersion> catalog = read_catalog_version(image.get_values(), story);
+        Result<StoryPacks> packs = catalog ? find_story_packs(store, story, *catalog->record) : catalog.error();
+        if (!packs) return packs.error();
+        const std::scoped_lock lock(mutex);
+        for (const ArchivedTable& table : packs->tables) files.add_archived_file(table);
+        if (!packs->unreadable_packs.empty()) unreadable_packs[story] = std::move(packs->unreadable_packs);
+        return {};
+      });
   if (!added) return added.error();
   return unreadable_packs;
 }
@@ -143,8 +144,10 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
       record.expired_through = *expiry;
     }
     ArchivedStory& story = content.stories.emplace_back(make_archived_story(std::move(record), *catalog.record, files));
-    if (auto packs = unreadable_packs->extract(story.record.story.id)) story.unreadable_packs = std::move(packs.mapped());
-    if (files.omits_shared_objects && is_requested(replayed_paths, story.record.story.path) && has_unexplained_gap(story))
+    if (auto packs = unreadable_packs->extract(story.record.story.id))
+      story.unreadable_packs = std::move(packs.mapped());
+    if (files.omits_shared_objects && is_requested(replayed_paths, story.record.story.path) &&
+        has_unexplained_gap(story))
       return load_content(store, std::move(request), /*may_omit_shared_objects=*/false);
   }
   if (!image.get_status()) return image.get_status().error();

@@ -15,7 +15,8 @@ constexpr size_t kCursorPageSize = 1000;
 
 // Returns whether one extent of `record` that needs no replacement covers the range of `pack`.
 bool is_superseded(const Extent& pack, const CatalogRecord& record, const std::set<SegmentFileId>& listed_files) {
-  const std::span<const Extent> extents = find_extents_from(record.extents, std::max(pack.start, record.expired_through));
+  const std::span<const Extent> extents =
+      find_extents_from(record.extents, std::max(pack.start, record.expired_through));
   if (extents.empty() || extents.front().end < pack.end) return false;
   return extents.front().is_permanent() || listed_files.contains(extents.front().file);
 }

@@ -13,7 +13,12 @@ class PackVerifier {
  public:
   PackVerifier(ObjectStore& store, StoryId story, const std::function<bool(const Extent&)>& is_needed,
                const VerificationOptions& options, ByteBudget& budget)
-      : store_(store), story_(story), is_needed_(is_needed), options_(options), budget_(budget), cursor_(store, story) {}
+      : store_(store),
+        story_(story),
+        is_needed_(is_needed),
+        options_(options),
+        budget_(budget),
+        cursor_(store, story) {}
 
   Result<VerifiedPacks> verify_extents(std::span<const Extent> extents) {
     for (const Extent& extent : extents) {

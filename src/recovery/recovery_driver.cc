@@ -388,12 +388,13 @@ void RecoveryDriver::confirm_files(RecoveryOutput output, Duration grace_period)
   if (files.empty() || archive_ == nullptr) return write_keys(std::move(output));
   const auto verify_file = [this, files](size_t index, const Callback<void>& on_done) {
     const SegmentFileId file = files[index].file;
-    workers_->compute_result([archive = archive_, extent = files[index]] { return is_archived_file_intact(*archive, extent); },
-                             scope_.bind([=, this](const Result<bool>& is_intact) {
-                               if (!is_intact) return on_done(is_intact.error());
-                               verified_files_[file] = *is_intact;
-                               on_done({});
-                             }));
+    workers_->compute_result(
+        [archive = archive_, extent = files[index]] { return is_archived_file_intact(*archive, extent); },
+        scope_.bind([=, this](const Result<bool>& is_intact) {
+          if (!is_intact) return on_done(is_intact.error());
+          verified_files_[file] = *is_intact;
+          on_done({});
+        }));
   };
   if (!has_waited_) {
     STORYLOG_LOG(kWarning, "the recovery waits for tiers.archive_grace: object_count={} may not be durable yet",

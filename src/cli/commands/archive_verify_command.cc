@@ -47,7 +47,7 @@ Result<MetadataValues> list_current_values(const EtcdOptions& options, ObjectSto
 
 // Logs at most one path per kProgressInterval.
 std::function<void(const std::string&)> make_progress_logger() {
-  constexpr Duration kProgressInterval = 1min;
+  static constexpr Duration kProgressInterval = 1min;
   return [last_time = std::chrono::steady_clock::now()](const std::string& path) mutable {
     const auto now = std::chrono::steady_clock::now();
     if (now - last_time < kProgressInterval) return;
@@ -101,9 +101,9 @@ ExitStatus run_verify_command(const VerifyArguments& arguments, Output& output) 
                                 ? "None that etcd's catalog names is missing."
                                 : fmt::format("The loss of later objects would go unnoticed without etcd: {}.",
                                               etcd_error.value_or("etcd.endpoints is not set"));
-  output.write_result(summary,
-                      fmt::format("All {} objects ({} bytes) are intact, and have all events{} before {}. {}",
-                                  result->object_count, result->verified_bytes, describe_selection(verification), result->verified_through, scope));
+  output.write_result(summary, fmt::format("All {} objects ({} bytes) are intact, and have all events{} before {}. {}",
+                                           result->object_count, result->verified_bytes,
+                                           describe_selection(verification), result->verified_through, scope));
   return ExitStatus::kSuccess;
 }
 

@@ -194,8 +194,9 @@ std::vector<Extent> list_unconfirmed_packs(StoryId story, const CatalogRecord& p
                                            const StoredFiles& files, LogState logs) {
   std::vector<Extent> packs;
   // Only the tables of packs that `previous` lacks are read.
-  std::ranges::copy_if(record.extents, std::back_inserter(packs),
-                       [&](const Extent& extent) { return extent.is_pack() && files.indexed_files.contains(extent.file); });
+  std::ranges::copy_if(record.extents, std::back_inserter(packs), [&](const Extent& extent) {
+    return extent.is_pack() && files.indexed_files.contains(extent.file);
+  });
   if (packs.empty()) return packs;
   const std::vector<Extent> overlapping = list_overlapping_extents(story, previous, files);
   std::erase_if(packs, [&](const Extent& pack) {

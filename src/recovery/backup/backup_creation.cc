@@ -241,8 +241,7 @@ class BackupPass {
     manifest.metadata_time = MetadataImage(std::move(copied.values)).get_known_through();
     const Result<std::optional<MirrorObject>> current = load_mirror(archive_);
     if (!current) return current.error();
-    if (*current && (*current)->recovery == copied.recovery && (*current)->position >= copied.position)
-      return {};
+    if (*current && (*current)->recovery == copied.recovery && (*current)->position >= copied.position) return {};
     return Error{ErrorCode::kUnavailable, "the archive was recovered, restored or rolled back during the backup"};
   }
 

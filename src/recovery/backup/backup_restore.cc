@@ -58,7 +58,10 @@ class Restore {
     if (has_other_cluster) return DestinationState::kRemains;
     if (cluster_marker_count == members_.size()) return DestinationState::kArchive;
     if (restore_marker_count == members_.size()) return DestinationState::kUnfinished;
-    if (cluster_marker_count > 0) return DestinationState::kRemains;
+    return cluster_marker_count > 0 ? DestinationState::kRemains : inspect_unmarked_destination();
+  }
+
+  Result<DestinationState> inspect_unmarked_destination() const {
     for (const ArchiveMember& member : members_) {
       const Result<std::vector<ObjectInfo>> objects = list_all_prefixes(*member.store);
       if (!objects) return objects.error();
@@ -123,7 +126,8 @@ class Restore {
     };
     Result<void> deleted = visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) {
       Result<std::vector<ObjectInfo>> listing = part.list_objects(archive);
-      if (listing) std::erase_if(*listing, [&](const ObjectInfo& object) { return part.find_object(object.key) != nullptr; });
+      if (listing)
+        std::erase_if(*listing, [&](const ObjectInfo& object) { return part.find_object(object.key) != nullptr; });
       return delete_objects(listing);
     });
     // A backup has no id files, and those of the replaced history have ids that the restored one lacks.
@@ -194,8 +198,7 @@ class Restore {
   bool has_intact_copy(ObjectStore& archive, const BackupObject& object) const {
     const auto size_bytes = present_sizes_.find(object.key);
     if (size_bytes == present_sizes_.end()) return false;
-    if (!object.is_damaged)
-      return has_expected_size(object) && compare_object(archive, object);
+    if (!object.is_damaged) return has_expected_size(object) && compare_object(archive, object);
     // The archive may have been repaired since the backup.
     const Result<std::string> content = archive.read_object(object.key, 0, size_bytes->second);
     return content && has_valid_checksums(object.key, *content);

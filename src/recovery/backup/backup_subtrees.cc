@@ -27,9 +27,10 @@ Result<std::vector<ObjectInfo>> list_between(ObjectStore& store, const std::stri
 
 Result<SubtreeObjects> list_stored_packs(ObjectStore& location, const Extent& manifest) {
   const std::string root(kStoredObjectPrefix);
-  const Result<std::vector<ObjectInfo>> listing = list_between(
-      location, root + make_pack_prefix(manifest.pack_story), root + make_pack_key_bound(manifest.pack_story, manifest.start),
-      root + make_pack_key_bound(manifest.pack_story, manifest.end));
+  const Result<std::vector<ObjectInfo>> listing =
+      list_between(location, root + make_pack_prefix(manifest.pack_story),
+                   root + make_pack_key_bound(manifest.pack_story, manifest.start),
+                   root + make_pack_key_bound(manifest.pack_story, manifest.end));
   if (!listing) return listing.error();
   SubtreeObjects subtree{.is_index_lost = true};
   for (const ObjectInfo& stored : *listing) {
@@ -37,7 +38,8 @@ Result<SubtreeObjects> list_stored_packs(ObjectStore& location, const Extent& ma
     if (object && !object->key.ends_with(kSubtreeSuffix)) subtree.objects.push_back(std::move(*object));
   }
   // An intact copy precedes a damaged one.
-  std::ranges::sort(subtree.objects, {}, [](const BackupObject& object) { return std::tie(object.key, object.is_damaged); });
+  std::ranges::sort(subtree.objects, {},
+                    [](const BackupObject& object) { return std::tie(object.key, object.is_damaged); });
   return subtree;
 }
 
@@ -65,8 +67,10 @@ Result<void> expand_subtrees(ObjectStore& location, BackupPart& part) {
     if (!read) return read;
   }
   std::ranges::stable_sort(part.objects, {}, &BackupObject::key);
-  const auto duplicates = std::ranges::unique(part.objects, {}, &BackupObject::make_stored_key);
-  part.objects.erase(duplicates.begin(), duplicates.end());
+  const auto is_same_copy = [](const BackupObject& first, const BackupObject& second) {
+    return first.key == second.key && first.make_stored_key() == second.make_stored_key();
+  };
+  part.objects.erase(std::unique(part.objects.begin(), part.objects.end(), is_same_copy), part.objects.end());
   part.index_keys.assign(index_keys.begin(), index_keys.end());
   return {};
 }

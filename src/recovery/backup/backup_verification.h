@@ -6,8 +6,8 @@
 
 namespace storylog {
 
-// Runs verify_archive on `objects` without `hidden_keys`. Of the objects that are not marked as damaged, it reads only the
-// tables of shared ones and of recent packs. Blocks.
+// Runs verify_archive on `objects` without `hidden_keys`. Of the objects that are not marked as damaged, it reads only
+// the tables of shared ones and of recent packs. Blocks.
 Result<ArchiveVerification> verify_catalog(ObjectStore& location, const BackupObjects& objects,
                                            std::set<std::string> hidden_keys = {});
 

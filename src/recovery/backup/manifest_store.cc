@@ -27,7 +27,8 @@ Result<std::vector<ObjectInfo>> ManifestStore::list_objects(const std::string& p
 
 Result<std::vector<ObjectInfo>> ManifestStore::list_tree(const std::string& prefix) {
   std::vector<ObjectInfo> objects;
-  for (auto entry = objects_.lower_bound(prefix); entry != objects_.end() && entry->first.starts_with(prefix); ++entry) {
+  for (auto entry = objects_.lower_bound(prefix); entry != objects_.end() && entry->first.starts_with(prefix);
+       ++entry) {
     if (!entry->second.subtree && !hidden_keys_.contains(entry->first))
       objects.push_back({entry->first, entry->second.size_bytes});
   }

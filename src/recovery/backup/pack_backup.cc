@@ -34,7 +34,8 @@ class StoryCopier {
 
   // Returns whether `objects` now have every pack of `extents` intact, at any level.
   Result<bool> copy_extents(std::vector<Extent> extents, BackupObjects& objects) {
-    std::erase_if(extents, [this](const Extent& extent) { return !extent.is_pack() || extent.end <= expired_through_; });
+    std::erase_if(extents,
+                  [this](const Extent& extent) { return !extent.is_pack() || extent.end <= expired_through_; });
     bool is_complete = true;
     Sources sources;
     for (const Extent& extent : extents) {
@@ -69,16 +70,17 @@ class StoryCopier {
     if (!are_children_complete) return are_children_complete;
     if (auto copied = manifest ? copy_pack(extent, objects) : Result<void>(); !copied) return copied.error();
 
-    BackupSubtree subtree{.expired_through = std::max(expired_through_, extent.start),
-                          .is_complete = manifest && *are_children_complete &&
-                                         has_intact_object(objects, make_pack_key(extent))};
+    BackupSubtree subtree{
+        .expired_through = std::max(expired_through_, extent.start),
+        .is_complete = manifest && *are_children_complete && has_intact_object(objects, make_pack_key(extent))};
     BackupIndex index;
     for (auto& [key, child] : children) {
       subtree.object_count += child.count_archive_objects();
       subtree.size_bytes += child.count_archive_bytes();
       index.objects.push_back(std::move(child));
     }
-    Result<BackupObject> stored = context_.copier.store_object(make_pack_key(extent, kSubtreeSuffix), seal_record(index));
+    Result<BackupObject> stored =
+        context_.copier.store_object(make_pack_key(extent, kSubtreeSuffix), seal_record(index));
     if (!stored) return stored.error();
     stored->subtree = subtree;
     objects.insert_or_assign(stored->key, *stored);
@@ -94,7 +96,8 @@ class StoryCopier {
         index->second.subtree->expired_through > std::max(expired_through_, extent.start))
       return false;
     const std::string stem = make_pack_key(extent, ".");
-    for (auto object = previous.lower_bound(stem); object != previous.end() && object->first.starts_with(stem); ++object)
+    for (auto object = previous.lower_bound(stem); object != previous.end() && object->first.starts_with(stem);
+         ++object)
       objects.insert(*object);
     return true;
   }
@@ -134,9 +137,10 @@ class StoryCopier {
   Result<void> copy_objects(const Sources& sources, BackupObjects& objects) const {
     std::vector<const ObjectSources*> uncopied;
     for (const auto& [key, source] : sources) {
-      const auto stored = source.listed && !context_.needs_new_copy(source.file)
-                              ? std::ranges::find(source.stored_copies, source.listed->size_bytes, &BackupObject::size_bytes)
-                              : source.stored_copies.end();
+      const auto stored =
+          source.listed && !context_.needs_new_copy(source.file)
+              ? std::ranges::find(source.stored_copies, source.listed->size_bytes, &BackupObject::size_bytes)
+              : source.stored_copies.end();
       if (stored == source.stored_copies.end()) {
         uncopied.push_back(&source);
       } else {

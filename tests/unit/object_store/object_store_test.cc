@@ -64,6 +64,13 @@ TEST_P(ObjectStoreContract, ListsEveryRangeInKeyOrder) {
   }
 }
 
+TEST_P(ObjectStoreContract, ListsEachSubdirectoryOnce) {
+  for (const char* key : {"a/b/1", "a/b/2/3", "a/b.c/1", "a/file", "other/d/1"})
+    ASSERT_TRUE(store_->put_object(key, "x"));
+  EXPECT_EQ(*store_->list_subdirectories("a/"), (std::vector<std::string>{"b", "b.c"}));
+  EXPECT_TRUE(store_->list_subdirectories("absent/")->empty());
+}
+
 TEST_P(ObjectStoreContract, RejectsInvalidKeysAndOtherClusters) {
   for (const char* key : {"", "../x", "/x", "a//x", "a/", "a b"}) {
     EXPECT_THAT(store_->put_object(key, "x"), FailsWith(kInvalidArgument, "key="));

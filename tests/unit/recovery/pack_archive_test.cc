@@ -1,0 +1,375 @@
+// The offline commands on an archive of packs.
+#include <numeric>
+
+#include "archive_reader/archive_replay.h"
+#include "backup_fixture.h"
+#include "merger/catalog/catalog_rebuild.h"
+#include "recovery/backup/backup_restore.h"
+#include "runtime/linux/linux_runtime.h"
+#include "support/temporary_directory.h"
+
+namespace storylog {
+namespace {
+
+using testing::ElementsAre;
+using testing::ElementsAreArray;
+using testing::IsEmpty;
+
+class PackArchiveTest : public BackupTest {
+ protected:
+  PackArchiveTest() {
+    store_.get_objects().clear();
+    publish_extents(registry_, {store_pack(registry_, 0, 100'000, 1, /*has_event=*/false)});
+  }
+
+  // The pack has one event in each second of its range.
+  Extent store_pack(const StoryDescriptor& story, int start_seconds, int end_seconds,
+                    uint8_t generation = kPermanentGeneration, bool has_event = true, Timestamp id_floor = {}) {
+    std::vector<EventView> events;
+    for (int second = start_seconds; has_event && second < end_seconds; ++second)
+      events.push_back({.timestamp = make_time(second), .operation_id = "id"});
+    const Extent source{
+        .start = make_time(start_seconds), .end = make_time(end_seconds), .ids_expired_through = id_floor};
+    std::vector<EncodedSegment> segments;
+    segments.push_back(encode_segment(story.id, source.start, source.end, events, build_id_section(events)));
+    const EncodedUpload pack = encode_pack(story, {&source, 1}, std::move(segments), generation, {++file_count_});
+    EXPECT_TRUE(write_upload(store_, pack));
+    return pack.get_first_extent();
+  }
+
+  // Adds permanent packs of ten seconds to `extents_`, and combines them into manifests as mergers do.
+  void extend_history(int pack_count) {
+    for (int index = 0; index < pack_count; ++index, end_seconds_ += 10) {
+      packs_.push_back(extents_.emplace_back(store_pack(story_, end_seconds_, end_seconds_ + 10)));
+      while (extents_.size() >= kFanOut && extents_[extents_.size() - kFanOut].level == extents_.back().level) {
+        const Manifest manifest{story_.id, {extents_.end() - kFanOut, extents_.end()}};
+        const EncodedUpload upload = encode_manifest_pack(manifest, {++file_count_});
+        EXPECT_TRUE(write_upload(store_, upload));
+        extents_.resize(extents_.size() - kFanOut);
+        extents_.push_back(upload.get_first_extent());
+      }
+    }
+    publish_mirror();
+  }
+
+  void publish_mirror(int expired_seconds = 0) {
+    image_.put_catalog_record(story_.id, image_.get_catalog_version(story_.id),
+                              {make_time(expired_seconds), extents_.back().end, extents_});
+    store_snapshot({0, {++revision_}}, end_seconds_);
+  }
+
+  void delete_pack(const Extent& pack) {
+    store_.get_objects().erase(make_archive_key(pack));
+    store_.get_objects().erase(make_summary_key(pack));
+  }
+
+  // Replaces the two temporary packs that add_temporary_packs has added.
+  void add_temporary_packs() {
+    for (int index = 0; index < 2; ++index, end_seconds_ += 10)
+      extents_.push_back(store_pack(story_, end_seconds_, end_seconds_ + 10, 1));
+    publish_mirror();
+  }
+  void replace_temporary_packs() {
+    for (int index = 0; index < 2; ++index) {
+      delete_pack(extents_.back());
+      extents_.pop_back();
+    }
+    extents_.push_back(store_pack(story_, end_seconds_ - 20, end_seconds_));
+    publish_mirror();
+  }
+
+  // Runs `action` before the first read of the pack's object.
+  void intercept_read(const Extent& pack, const Task& action) {
+    archive_.before_request = [key = make_archive_key(pack), action, has_run = false](
+                                  std::string_view method, const std::string& other) mutable {
+      if (method == "read" && other == key && !std::exchange(has_run, true)) action();
+      return Result<void>();
+    };
+  }
+
+  size_t count_requests(const Task& operation) {
+    std::atomic<size_t> count = 0;
+    archive_.before_request = location_.before_request = [&](std::string_view, const std::string& key) {
+      count += key.find("locks/") == std::string::npos ? 1 : 0;
+      return Result<void>();
+    };
+    operation();
+    archive_.before_request = location_.before_request = {};
+    return count;
+  }
+
+  // Returns the seconds of the story's events.
+  Result<std::vector<int>> replay_story(ObjectStore& store, const ReplayOptions& options = {}) const {
+    const auto scan = start_archive_replay(store, {story_.path}, options, std::nullopt, make_time(0));
+    if (!scan) return scan.error();
+    std::vector<int> seconds;
+    for (Result<EventBatch> batch = EventBatch(); !batch->verdict;) {
+      batch = (*scan)->read_batch();
+      if (!batch) return batch.error();
+      for (const Event& event : batch->events)
+        seconds.push_back(static_cast<int>((event.timestamp - Timestamp()) / 1s));
+    }
+    return seconds;
+  }
+
+  std::vector<int> list_expected_seconds() const {
+    std::vector<int> seconds(end_seconds_ - 2);
+    std::iota(seconds.begin(), seconds.end(), 2);  // From the story's creation on.
+    return seconds;
+  }
+
+  std::vector<std::string> list_losses(const VerificationOptions& options = {}) {
+    const Result<ArchiveVerification> report = verify_archive(archive_, options);
+    EXPECT_TRUE(report) << report.error().message;
+    std::vector<std::string> keys;
+    for (const ArchiveLoss& loss : report->losses) keys.push_back(loss.object_key.value_or(""));
+    return keys;
+  }
+
+  static constexpr int kFanOut = 4;
+  std::vector<Extent> extents_;  // Of the story's record.
+  std::vector<Extent> packs_;    // Its permanent segments.
+  int end_seconds_ = 0;
+};
+
+TEST_F(PackArchiveTest, FindsThePacksThatContinueOrReplaceThoseOfAnOutdatedMirror) {
+  extend_history(5);
+  add_temporary_packs();
+  std::vector<Extent> expected = extents_;
+  for (int index = 0; index < 2; ++index) {
+    delete_pack(expected.back());
+    expected.pop_back();
+  }
+  expected.push_back(store_pack(story_, 50, 80));
+  expected.push_back(store_pack(story_, 80, 90, 1));
+  end_seconds_ = 90;
+  expect_story(story_, expected);
+  EXPECT_EQ(*replay_story(archive_), list_expected_seconds());
+  EXPECT_THAT(list_losses(), IsEmpty());
+  const Backup backup = make_backup().backup;
+  ManifestStore stored(location_, backup.objects);
+  EXPECT_EQ(*replay_story(stored), list_expected_seconds());
+}
+
+TEST_F(PackArchiveTest, PackAloneSuppliesTheDescriptorAndTheIdFloorOfAnUnknownStory) {
+  extend_history(1);
+  const StoryDescriptor newer{.id = {3}, .path = "c/newer", .created_at = make_time(20)};
+  const std::vector packs = {store_pack(newer, 0, 30), store_pack(newer, 30, 40, 1, true, make_time(25))};
+  expect_story(newer, packs);
+  EXPECT_EQ(restore_backup().find_record<StoryRecord>(make_story_key(newer.path))->expired_through, make_time(25));
+}
+
+TEST_F(PackArchiveTest, RequestsDoNotGrowWithTheHistory) {
+  const auto measure_requests = [this] {
+    make_backup();
+    extend_history(1);
+    // It is replaced, and not deleted yet.
+    store_pack(story_, end_seconds_ - 5, end_seconds_, 1);
+    return std::vector{
+        count_requests([this] {
+          EXPECT_TRUE(find_story_packs(archive_, story_.id, {{}, extents_.back().end, extents_}));
+        }),
+        count_requests([this] { EXPECT_THAT(*replay_story(archive_, {.last = 1}), ElementsAre(end_seconds_ - 1)); }),
+        count_requests([this] { EXPECT_THAT(list_losses({.since = make_time(end_seconds_ - 10)}), IsEmpty()); }),
+        count_requests([this] { EXPECT_EQ(make_backup().copied_object_count, 3); })};
+  };
+  extend_history(64);
+  const std::vector<size_t> short_counts = measure_requests();
+  EXPECT_EQ(short_counts[0], 1);
+  extend_history(1024 - 65);
+  EXPECT_EQ(measure_requests(), short_counts);
+}
+
+TEST_F(PackArchiveTest, NewPackIsUnconfirmedWhileItsPublicationWouldDiscardACopy) {
+  const auto make_merged_extent = [](uint64_t file, int start_seconds) {
+    return Extent{
+        .start = make_time(start_seconds), .end = make_time(start_seconds + 10), .file = {file}, .holders = {{1}, {2}}};
+  };
+  const CatalogRecord previous{{}, make_time(20), {make_merged_extent(101, 0), make_merged_extent(102, 10)}};
+  const Extent pack = store_pack(story_, 0, 20, 1);
+  const auto list_unconfirmed = [&](const std::vector<Extent>& copies, const std::set<DiskId>& disks) {
+    StoredFiles files{.merger_disks = disks};
+    for (const Extent& extent : copies) {
+      for (size_t count = 0; count < std::max<size_t>(extent.holders.size(), 1); ++count)
+        files.add_file({.file = extent.file, .entries = {{story_.id, extent}}});
+    }
+    const CatalogRecord record = rebuild_catalog_record(story_.id, previous, files, LogState::kUntrimmed, {});
+    EXPECT_EQ(record.extents.size(), std::ranges::count(copies, previous.extents[0]) + 1);
+    return list_unconfirmed_packs(story_.id, previous, record, files, LogState::kUntrimmed);
+  };
+  EXPECT_THAT(list_unconfirmed({pack, previous.extents[0], previous.extents[1]}, {{1}, {2}}), IsEmpty());
+  EXPECT_THAT(list_unconfirmed({pack, previous.extents[1]}, {{1}}), ElementsAre(pack));
+  // Both holders have deleted the first source, which proves a publication, but not which one of two packs it had.
+  EXPECT_THAT(list_unconfirmed({pack, previous.extents[1]}, {{1}, {2}}), IsEmpty());
+  EXPECT_THAT(list_unconfirmed({pack, store_pack(story_, 0, 20, 1)}, {{1}, {2}}), ElementsAre(pack));
+}
+
+TEST_F(PackArchiveTest, ReplayAndVerificationFollowAPackThatIsReplacedMeanwhile) {
+  extend_history(3);
+  add_temporary_packs();
+  intercept_read(extents_.back(), [this] { replace_temporary_packs(); });
+  EXPECT_EQ(*replay_story(archive_), list_expected_seconds());
+  add_temporary_packs();
+  intercept_read(extents_.back(), [this] { replace_temporary_packs(); });
+  EXPECT_THAT(list_losses(), IsEmpty());
+  add_temporary_packs();
+  intercept_read(extents_.back(), [this] { replace_temporary_packs(); });
+  const Backup backup = make_backup().backup;
+  ManifestStore stored(location_, backup.objects);
+  EXPECT_EQ(*replay_story(stored), list_expected_seconds());
+}
+
+TEST_F(PackArchiveTest, PackThatExpiresDuringAReplayIsNoLoss) {
+  extend_history(3);
+  intercept_read(packs_[0], [this] {
+    delete_pack(packs_[0]);
+    extents_.erase(extents_.begin());
+    publish_mirror(10);
+  });
+  EXPECT_THAT(replay_story(archive_), FailsWith(ErrorCode::kExpired, "during the replay"));
+}
+
+TEST_F(PackArchiveTest, LostPackIsReportedAlthoughTheMirrorAdvances) {
+  extend_history(6);
+  delete_pack(packs_[1]);
+  intercept_read(packs_[1], [this] { publish_mirror(); });
+  EXPECT_THAT(replay_story(archive_), FailsWith(ErrorCode::kDataLoss, "is missing"));
+  EXPECT_EQ(replay_story(archive_, {.skip_lost = true})->size(), list_expected_seconds().size() - 10);
+}
+
+// The first scan's selection depends on the lost range, so a second one reads the stories again.
+TEST_F(PackArchiveTest, SelectionAcrossALossOutlivesItsPlanner) {
+  extend_history(3);
+  delete_pack(packs_[2]);
+  ReplayOptions options{.last = 1};
+  options.skip_lost = true;
+  EXPECT_THAT(*replay_story(archive_, options), ElementsAre(19));
+}
+
+TEST_F(PackArchiveTest, VerificationNamesEachLostPackOfItsSelection) {
+  extend_history(21);
+  EXPECT_EQ(verify_archive(archive_)->object_count, store_.get_objects().size() / 2);
+  const Extent unpublished = store_pack(story_, 210, 220, 1);
+  store_.get_objects().erase(make_archive_key(unpublished));
+  delete_pack(packs_[1]);
+  store_.get_objects().at(make_archive_key(packs_[9]))[0] ^= 1;
+  store_.get_objects().at(make_archive_key(packs_[20])).pop_back();
+  store_.get_objects().erase(make_archive_key(extents_[0]));  // Its summary has a copy.
+  delete_pack(extents_[1]);
+  std::vector<std::string> expected;
+  for (const Extent& pack : {packs_[1], packs_[9], extents_[1], packs_[20], unpublished})
+    expected.push_back(make_archive_key(pack));
+  EXPECT_EQ(list_losses(), expected);
+  EXPECT_THAT(list_losses({.since = make_time(100)}), ElementsAreArray(expected.begin() + 2, expected.end()));
+  EXPECT_EQ(list_losses({.resume_after = registry_.path}), expected);
+  EXPECT_THAT(list_losses({.resume_after = story_.path}), IsEmpty());
+  std::vector<std::string> paths;
+  list_losses({.on_progress = [&](const std::string& path) { paths.push_back(path); }});
+  EXPECT_THAT(paths, testing::Not(testing::Contains(story_.path)));
+}
+
+TEST_F(PackArchiveTest, ReplaySkipsManySharedObjectsUnlessTheyExplainAGap) {
+  for (int index = 0; index < 300; ++index) store_segment({.id = {9}, .path = "c/other"}, index, index + 1);
+  extend_history(2);
+  EXPECT_LT(count_requests([this] { EXPECT_EQ(*replay_story(archive_), list_expected_seconds()); }), 30);
+  store_segment(story_, 20, 30);
+  store_empty_tail(story_, 30, 40);
+  EXPECT_EQ(replay_story(archive_)->back(), 20);
+}
+
+TEST_F(PackArchiveTest, BackupsShareSubtreesAndEachStaysWholeWhenOthersAreDeleted) {
+  std::map<std::string, Objects> archives;
+  for (const int pack_count : {5, 12, 1, 50}) {
+    extend_history(pack_count);
+    const Backup backup = make_backup().backup;
+    EXPECT_EQ(backup.manifest.object_count, store_.get_objects().size());
+    EXPECT_LT(backup.objects.size(), 20);
+    archives.emplace(backup.name, store_.get_objects());
+  }
+  for (; !archives.empty(); archives.erase(archives.begin())) {
+    for (const auto& [name, objects] : archives) EXPECT_EQ(read_backup(name), objects);
+    ASSERT_TRUE(try_deletion({.names = {archives.begin()->first}}));
+  }
+  EXPECT_THAT(stored_objects_, IsEmpty());
+}
+
+TEST_F(PackArchiveTest, InterruptedBackupKeepsItsCopies) {
+  extend_history(21);
+  location_.fail_from_change(40);
+  ASSERT_FALSE(try_backup());
+  location_.before_request = {};
+  EXPECT_LT(make_backup().copied_object_count, store_.get_objects().size() - 30);
+  EXPECT_EQ(read_backup("latest"), store_.get_objects());
+}
+
+TEST_F(PackArchiveTest, SubtreeWithoutItsExpiredPacksIsNotReusedAfterAnOlderRestore) {
+  extend_history(4);
+  const Objects older_objects = store_.get_objects();
+  delete_pack(packs_[0]);
+  publish_mirror(10);
+  make_backup();
+  EXPECT_EQ(read_backup("latest"), store_.get_objects());
+  store_.get_objects() = older_objects;
+  make_backup();
+  EXPECT_EQ(read_backup("latest"), older_objects);
+}
+
+TEST_F(PackArchiveTest, BackupReportsALostPackUntilItIsRepairedAndThenKeepsItsCopy) {
+  extend_history(3);
+  store_.get_objects().at(make_archive_key(packs_[1]))[0] ^= 1;
+  extend_history(1);
+  for (int index = 0; index < 2; ++index) EXPECT_EQ(try_backup()->losses.at(0).object_key, make_archive_key(packs_[1]));
+  store_.get_objects().at(make_archive_key(packs_[1]))[0] ^= 1;
+  make_backup();
+  const Objects intact_objects = store_.get_objects();
+  delete_pack(packs_[1]);
+  delete_pack(extents_[0]);
+  EXPECT_THAT(try_backup(/*copies_all=*/true)->losses, IsEmpty());
+  EXPECT_EQ(read_backup("latest"), intact_objects);
+}
+
+TEST_F(PackArchiveTest, DamageBelowAManifestIsNamedAndAFullBackupRepairsIt) {
+  extend_history(16);
+  const Backup backup = make_backup().backup;
+  for (const std::string& key : {make_archive_key(packs_[5]), make_pack_key(extents_[0], kSubtreeSuffix)}) {
+    auto& [stored_key, content] = *stored_objects_.upper_bound("objects/" + key);
+    content[0] ^= 1;
+    const Result<BackupVerification> report = verify_backup(location_, backup);
+    EXPECT_THAT(report->damaged_keys, ElementsAre(stored_key));
+    // The location's listing replaces a lost index.
+    EXPECT_EQ(report->archive.losses.size(), key.ends_with(kSubtreeSuffix) ? 0 : 1);
+    ASSERT_TRUE(try_deletion({}));
+    EXPECT_TRUE(stored_objects_.upper_bound("objects/" + make_archive_key(packs_[5]))
+                    ->first.starts_with("objects/" + make_archive_key(packs_[5])));
+    ASSERT_TRUE(try_backup(/*copies_all=*/true));
+    EXPECT_EQ(read_backup(backup.name), store_.get_objects());
+  }
+}
+
+TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
+  extend_history(6);
+  const Objects older_objects = store_.get_objects();
+  const Backup older = make_backup().backup;
+  store_pack({.id = {3}, .path = "c/newer", .created_at = make_time(500)}, 500, 510);
+  extend_history(20);
+  const Backup newer = make_backup().backup;
+  LinuxRuntime runtime;
+  const TemporaryDirectory directory;
+  const ArchiveOptions destination{.directory = directory.get_path() + "/archive"};
+  for (const auto& [backup, expected] : {std::pair(newer, store_.get_objects()), std::pair(older, older_objects)}) {
+    ASSERT_TRUE(
+        storylog::restore_backup(location_, backup, destination, runtime, {.replaces_archive = true})->is_finished);
+    EXPECT_EQ(storylog::restore_backup(location_, backup, destination, runtime, {})->copied_object_count, 0);
+    const auto archive = create_archive_store(destination, runtime, {});
+    Objects objects;
+    for (const char* prefix : {"metadata/", "packs/", "ids/"}) {
+      const Result<std::vector<ObjectInfo>> listing = (*archive)->list_tree(prefix);
+      for (const auto& [key, size_bytes] : *listing) objects[key] = *(*archive)->read_object(key, 0, size_bytes);
+    }
+    EXPECT_EQ(objects, expected);
+    ASSERT_TRUE((*archive)->put_object("ids/0000000000000002/file", "content"));
+  }
+}
+
+}  // namespace
+}  // namespace storylog
