@@ -393,6 +393,9 @@ components:
         run_id: *optional_string
         operation_id: *optional_string
         timestamp: {type: [string, integer, "null"], description: Assigned by the keeper if absent.}
+        occurred_at:
+          type: [string, integer, "null"]
+          description: When the event happened; by default, when the server reads it. It affects no order, verdict or duplicate check.
         story: {type: string, description: Must match the path.}
     Acknowledgement:
       type: object
@@ -412,6 +415,7 @@ components:
         operation_id: {type: string}
         kind: *optional_string
         run_id: *optional_string
+        occurred_at: {type: string, format: date-time, description: "Absent in the events of claims, and of releases before 0.5.0."}
         payload: {type: string}
         payload_base64: {type: string, contentEncoding: base64, description: Replaces a payload that is not UTF-8.}
         provisional: {const: true}
