@@ -66,7 +66,7 @@ def main() -> None:
         archive = Path(directory, "archive")
         command = [str(BINARY), "archive", "replay", CHRONICLE, f"--set=archive.directory={archive}"]
         event_count = fill_archive(Path(directory), bench_arguments, command)
-        print(json.dumps({"archive_mib": sum(path.stat().st_size for path in archive.rglob("*.segments")) >> 20}))
+        print(json.dumps({"archive_mib": sum(path.stat().st_size for path in archive.rglob("*.pack")) >> 20}))
         for _ in range(3):
             assert measure_command("archive replay", count_lines(command)) == event_count + 1
             measure_command("archive replay of no kind", count_lines([*command, "--kind=absent"]))

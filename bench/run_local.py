@@ -29,7 +29,7 @@ SETUP_SECONDS = 5
 TIER_SETTINGS = {
     "keeper": ["tiers.merge_after=1h", "tiers.archive_after=2h"],
     "merged": ["tiers.archive_after=2h"],
-    "archive": ["tiers.archive_after=5s"],
+    "archive": ["tiers.archive_after=5s", "tiers.archive_grace=1s"],
 }
 
 

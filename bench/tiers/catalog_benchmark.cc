@@ -10,10 +10,10 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/archive.h"
+#include "merger/packs/pack_plan.h"
 #include "runtime/linux/linux_runtime.h"
 #include "storage/object_store/directory_object_store.h"
 #include "storage/segment/sealed_record.h"
-#include "merger/packs/pack_plan.h"
 
 namespace storylog {
 namespace {
@@ -58,9 +58,13 @@ class CatalogBenchmark {
     std::mt19937_64 random(segment_count);
     for (int64_t index = 1; index <= segment_count; ++index) {
       const Timestamp start = record_.merged_through;
-      append_extent(record_, {.start = start, .end = start + kYear / segment_count, .empty_through = start,
-                              .file = SegmentFileId{random()}, .bytes = {0, random() % (64 * kMiB)},
-                              .pack_story = kStory, .pack_generation = kPermanentGeneration});
+      append_extent(record_, {.start = start,
+                              .end = start + kYear / segment_count,
+                              .empty_through = start,
+                              .file = SegmentFileId{random()},
+                              .bytes = {0, random() % (64 * kMiB)},
+                              .pack_story = kStory,
+                              .pack_generation = kPermanentGeneration});
       if (record_.extents.size() == kMaxEditedExtentCount || index == segment_count) write_manifests();
     }
     const std::string head = seal_record(CatalogHead{{}, record_.merged_through, record_.extents});

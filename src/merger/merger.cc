@@ -15,11 +15,11 @@
 #include "merger/merge/merge_scheduler.h"
 #include "merger/merge/segment_builder.h"
 #include "merger/merge/shard_poller.h"
-#include "merger/read/tier_read_service.h"
-#include "role/recipient_check.h"
 #include "merger/packs/pack_builder.h"
 #include "merger/packs/pack_collector.h"
 #include "merger/packs/pack_scheduler.h"
+#include "merger/read/tier_read_service.h"
+#include "role/recipient_check.h"
 
 namespace storylog {
 

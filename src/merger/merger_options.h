@@ -1,8 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
-#include <algorithm>
 
 #include "core/settings.h"
 #include "core/units.h"
@@ -42,8 +42,8 @@ struct MergerOptions {
     return {
         {"tiers.merge_after", &merge_after, "Age of its oldest event at which a range moves to the merged tier",
          "10ms..365d"},
-        {"tiers.archive_after", &archive_after, "Time in the merged tier after which a story's merged ranges are uploaded to the archive",
-         "10ms..3650d"},
+        {"tiers.archive_after", &archive_after,
+         "Time in the merged tier after which a story's merged ranges are uploaded to the archive", "10ms..3650d"},
         {"tiers.archive_grace", &archive_grace,
          "Time from an upload until it is verified and used; it must outlast the archive's unsynced writes",
          "100ms..365d"},

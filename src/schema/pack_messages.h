@@ -4,9 +4,9 @@
 #include <optional>
 #include <vector>
 
+#include "rpc/message.h"
 #include "schema/catalog.h"
 #include "schema/story.h"
-#include "rpc/message.h"
 
 namespace storylog {
 

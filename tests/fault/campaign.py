@@ -32,6 +32,7 @@ SETTING_CHOICES = {
     "stories.retention": ["0s", "6h"],  # No round lasts that long, so the checker requires every event.
     "tiers.merge_after": ["50ms", "200ms", "1s", "5s"],
     "tiers.archive_after": ["1s", "3s", "8s"],
+    "tiers.permanent_pack_bytes": ["1KiB", "1MiB", "32MiB"],
     "tiers.repair_after": ["2s", "30s"],
     "tiers.scrub_interval": ["5s", "1h"],
     "merger.read_slice_bytes": ["16KiB", "1MiB"],
@@ -269,7 +270,6 @@ class RandomFaults:
         print_step("lose_recent_uploads", len(self.cluster.lose_recent_uploads(self.generator)))
         if self.generator.random() < 0.5:
             self.overlap_faults()
-        self.cluster.wait_until_uploads_confirmed()
 
     def reshard_stories(self):
         """Only starts the changes, so that they race the next fault."""

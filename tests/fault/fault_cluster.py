@@ -210,11 +210,6 @@ class FaultCluster(LocalCluster):
                     os.truncate(path, int(path.stat().st_size * generator.random()))
         return paths
 
-    def wait_until_uploads_confirmed(self):
-        """Waits until the mergers have removed their present upload copies."""
-        paths = list(self.directory.glob("merger-*/uploads/*.segments"))
-        wait_until(lambda: not any(path.exists() for path in paths), RECOVERY_TIMEOUT_SECONDS)
-
     def save_disks(self, *names):
         """Copies each running node's data directory as of one instant."""
         for name in names:

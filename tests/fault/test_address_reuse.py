@@ -5,7 +5,7 @@ import json
 from support.cluster import LocalCluster, reserve_ports, run_cluster
 
 STORIES = [f"lab/story-{index}" for index in range(6)]
-FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms"}
+FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.archive_grace": "300ms"}
 
 
 def make_event(story, operation_id):

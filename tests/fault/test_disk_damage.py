@@ -51,9 +51,8 @@ def test_other_copy_answers_when_merger_loses_its_disk(run_under_load):
 def test_damaged_archive_is_data_loss_until_it_is_restored(run_under_load, damage_file):
     with run_under_load(checker_options=["--allow-data-loss"]) as (cluster, _):
         cluster.wait_for_watermark(BUSIEST_STORY, "archived_through")
-        cluster.wait_until_uploads_confirmed()
         with cluster.keep_killed(*cluster.list_node_names("merger")):  # Empties their caches.
-            originals = {path: path.read_bytes() for path in list_data_files(cluster.directory / "archive/segments")}
+            originals = {path: path.read_bytes() for path in cluster.directory.glob("archive/packs/*/*/*.pack")}
             for path in originals:
                 damage_file(path)
         time.sleep(3)

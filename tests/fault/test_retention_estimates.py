@@ -83,9 +83,9 @@ def test_lost_object_of_a_stopped_cluster_does_not_count_as_expired(
         client.admin().create_story(STORY, retention=55)
         created_at = client.admin().describe_story(STORY).summary.created_at
         wait_until_chronicle_archived(cluster, "lab", created_at + 1)
-        registry_files = set(archive_directory.rglob("*.segments"))
+        registry_files = set(archive_directory.rglob("*.pack"))
         wait_until_archived(client, STORY, append_events(client, STORY, 1))
-        lost_files = set(archive_directory.rglob("*.segments")) - registry_files
+        lost_files = set(archive_directory.rglob("*.pack")) - registry_files
         end = append_events(client, STORY, 1)[0][0] + 1
     wait_until_chronicle_archived(cluster, "lab", end)
     kill_all_nodes(cluster)
@@ -112,10 +112,10 @@ def test_object_that_was_collected_just_before_a_stop_is_no_loss(start_cluster, 
         client.admin().create_story(STORY, retention=12)
         created_at = client.admin().describe_story(STORY).summary.created_at
         wait_until_chronicle_archived(cluster, "lab", created_at + 1)
-        registry_files = set(archive_directory.rglob("*.segments"))
+        registry_files = set(archive_directory.rglob("*.pack"))
         append_events(client, STORY, 1)
-    wait_until(lambda: set(archive_directory.rglob("*.segments")) - registry_files)
-    story_files = set(archive_directory.rglob("*.segments")) - registry_files
+    wait_until(lambda: set(archive_directory.rglob("*.pack")) - registry_files)
+    story_files = set(archive_directory.rglob("*.pack")) - registry_files
     wait_until(lambda: not any(path.exists() for path in story_files), timeout_seconds=180)
     kill_all_nodes(cluster)
     run_storylog("archive", "verify", f"--set=archive.directory={archive_directory}")

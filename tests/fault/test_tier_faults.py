@@ -50,16 +50,16 @@ def test_archive_loses_confirmed_uploads(run_under_load):
     generator = random.Random(1)
     with run_under_load() as (cluster, load):
 
-        def lose_uploads():
-            wait_until(lambda: any(path.suffix == ".segments" for path in cluster.lose_recent_uploads(generator)))
+        def lose_uploads(suffix=".pack"):
+            wait_until(lambda: any(path.suffix == suffix for path in cluster.lose_recent_uploads(generator)))
 
         lose_uploads()
         load.wait_for_progress()
-        with cluster.keep_killed("merger-0"):  # The other merger then uploads directly, and keeps the only copy.
+        with cluster.keep_killed("merger-0"):  # The other merger then uploads directly.
             cluster.wait_for_watermark(BUSIEST_STORY, "archived_through")
-            lose_uploads()
+            lose_uploads(".segments")
         lose_uploads()
-        cluster.wait_until_uploads_confirmed()
+        cluster.wait_for_watermark(BUSIEST_STORY, "archived_through")
 
 
 def test_restarted_mergers_load_chunked_catalog_records_under_extended_load(run_under_load):

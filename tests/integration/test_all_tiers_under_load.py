@@ -6,6 +6,7 @@ from support.waiting import wait_until
 FAST_MAINTENANCE = {
     "tiers.merge_after": "300ms",
     "tiers.archive_after": "1s",
+    "tiers.archive_grace": "300ms",
     "tiers.collect_interval": "1s",
     "tiers.scrub_interval": "1s",
     "keeper.snapshot_interval": "500ms",

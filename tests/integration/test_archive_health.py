@@ -117,12 +117,17 @@ def test_merger_stops_without_waiting_for_a_request_that_hangs(proxy, proxy_sett
 
 
 def test_scrubber_reports_objects_that_it_cannot_read(proxy, proxy_settings, start_cluster):
-    tier_settings = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms", "tiers.scrub_interval": "1s"}
+    tier_settings = {
+        "tiers.merge_after": "200ms",
+        "tiers.archive_after": "300ms",
+        "tiers.archive_grace": "300ms",
+        "tiers.scrub_interval": "1s",
+    }
     cluster = start_cluster(settings=proxy_settings | tier_settings)
     [result] = cluster.append_events("lab/story", [{"payload": "first"}])
     cluster.wait_for_watermark_above("lab/story", "archived_through", result["timestamp"])
-    with proxy.fail_requests(r"GET /\w+/segments/"):
-        wait_until(lambda: re.search("cannot verify .* segments/.*status=403", get_problems(cluster)))
+    with proxy.fail_requests(r"GET /\w+/packs/"):
+        wait_until(lambda: re.search("cannot verify .* packs/.*status=403", get_problems(cluster)))
         assert "lost" not in get_problems(cluster)
-        assert "cannot verify archive object segments/" in cluster.read_log("merger-0") + cluster.read_log("merger-1")
+        assert "cannot verify archive object packs/" in cluster.read_log("merger-0") + cluster.read_log("merger-1")
     wait_for_health(cluster)

@@ -13,12 +13,12 @@ from support.recovery import wait_until_chronicle_archived
 from support.waiting import wait_until
 
 STORY = "lab/campaign"
-FAST_TIERS = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms"}
+FAST_TIERS = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms", "tiers.archive_grace": "300ms"}
 SHORT_GRACE = FAST_TIERS | {"tiers.archive_grace": "500ms", "tiers.scrub_interval": "1s"}
 
 
 def list_objects(cluster):
-    return set(cluster.directory.glob("archive/segments/*/*.segments"))
+    return set(cluster.directory.glob("archive/packs/*/*/*.pack"))
 
 
 def archive_event(cluster, operation_id, story=STORY):
@@ -29,9 +29,13 @@ def archive_event(cluster, operation_id, story=STORY):
     return result["timestamp"], list_objects(cluster) - old_objects
 
 
-def wait_until_confirmed(cluster):
-    patterns = ["merger-*/uploads/*", "merger-*/segments/*"]
-    wait_until(lambda: not [path for pattern in patterns for path in cluster.directory.glob(pattern)])
+def wait_until_packed(cluster):
+    wait_until(lambda: not list(cluster.directory.glob("merger-*/segments/*")))
+
+
+def remove_summaries(archive):
+    for path in archive.glob("packs/*/*/*.summary"):
+        path.unlink()
 
 
 def get_problems(cluster):
@@ -48,16 +52,15 @@ def replay_payloads(cluster, *arguments):
 
 
 def test_objects_and_markers_that_vanish_within_the_grace_period_return(start_cluster):
-    cluster = start_cluster(settings=FAST_TIERS)
-    _, objects = archive_event(cluster, "first")
-    contents = {path: path.read_bytes() for path in objects}
+    cluster = start_cluster(settings=FAST_TIERS | {"tiers.archive_grace": "2min"})
+    [result] = cluster.append_events(STORY, [{"payload": "first"}])
+    wait_until(lambda: len(list_objects(cluster)) >= 2)
     cluster.stop_nodes()
     for path in (cluster.directory / "archive").rglob("*"):
         if path.is_file():
             path.unlink()
-    cluster.start_nodes()
-    wait_until(lambda: all(path.exists() for path in objects))
-    assert {path: path.read_bytes() for path in objects} == contents
+    cluster.start_nodes(FAST_TIERS)
+    cluster.wait_for_watermark_above(STORY, "archived_through", result["timestamp"])
     assert replay_payloads(cluster, STORY, "--tier=archive") == ["first"]
 
 
@@ -74,23 +77,23 @@ def mounted_image(tmp_path):
     subprocess.run(["umount", "--lazy", mount_point], check=True)
 
 
-def test_block_that_is_zeroed_below_the_page_cache_is_restored_within_the_grace_period(mounted_image, start_cluster):
+def test_pack_that_is_zeroed_below_the_page_cache_is_not_published(mounted_image, start_cluster):
     image, mount_point = mounted_image
     cluster = start_cluster(settings=FAST_TIERS | {"tiers.archive_grace": "5s", "archive.directory": mount_point})
-    archive_event(cluster, "first")
-    contents = {path: path.read_bytes() for path in mount_point.glob("segments/*/*.segments")}
-    assert contents
+    [result] = cluster.append_events(STORY, [{"payload": "first"}])
+    wait_until(lambda: len(list(mount_point.glob("packs/*/*/*.summary"))) >= 2)
+    contents = {path: path.read_bytes() for path in mount_point.glob("packs/*/*/*.pack")}
     for path, content in contents.items():
         extents = subprocess.run(["filefrag", "-e", path], check=True, capture_output=True, text=True).stdout
         with image.open("r+b") as device:
             device.seek(4096 * int(re.search(r"0: +0\.\. *\d+: +(\d+)", extents)[1]))
             device.write(bytes(4096))
         assert path.read_bytes() == content
-    wait_until_confirmed(cluster)
-    for path, content in contents.items():
+    cluster.wait_for_watermark_above(STORY, "archived_through", result["timestamp"])
+    for path in contents:
         with path.open("rb") as file:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-            assert file.read() == content
+    assert replay_payloads(cluster, STORY, "--tier=archive") == ["first"]
 
 
 def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
@@ -100,7 +103,7 @@ def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
     for _ in range(20):
         cluster.run_client_command("claims", "renew", *holder)
     archive_event(cluster, "lost")
-    wait_until_confirmed(cluster)
+    wait_until_packed(cluster)
     lost_objects = list_objects(cluster)
     for _ in range(2):
         cluster.run_client_command("claims", "renew", *holder)
@@ -124,10 +127,10 @@ def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
     generated_id = cluster.run_client_command("append", STORY, "generated").record["operation_id"]
     assert cluster.run_client_command("claim", STORY, "lost-claim", "--owner=a").record["won"]
     lost_timestamp, _ = archive_event(cluster, "lost")
-    wait_until_confirmed(cluster)
+    wait_until_packed(cluster)
     contents = {path: path.read_bytes() for path in list_objects(cluster)}
     kept_timestamp, _ = archive_event(cluster, "kept")
-    wait_until_confirmed(cluster)
+    wait_until_packed(cluster)
     cluster.stop_nodes()
     for path in contents:
         path.unlink()
@@ -161,7 +164,7 @@ def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
 def test_status_and_metrics_report_failing_writes(start_cluster):
     cluster = start_cluster(settings=FAST_TIERS)
     wait_until(lambda: not get_problems(cluster))
-    obstacle = cluster.directory / "archive/segments"
+    obstacle = cluster.directory / "archive/packs"
     obstacle.touch()
     cluster.append_events(STORY, [{"payload": "waiting"}])
     wait_until(lambda: "writes fail" in get_problems(cluster))
@@ -204,24 +207,27 @@ def test_verify_names_missing_and_damaged_objects_without_a_cluster(start_cluste
         assert archive / expect_loss() == path
     path.unlink()
     assert archive / expect_loss() == path
-    shutil.rmtree(archive / "summaries")
+    remove_summaries(archive)
     expect_loss()
     path.write_bytes(content)
     assert verify_archive(0).record["lost_object_count"] == 0
 
 
-@pytest.mark.parametrize(
-    "names", ["metadata", "segments", "segments summaries", "metadata segments", "metadata segments summaries"]
-)
-def test_verify_fails_on_an_archive_without_its_metadata_or_segments(start_cluster, names):
+@pytest.mark.parametrize("names", ["metadata", "packs", "metadata packs"])
+@pytest.mark.parametrize("keeps_summaries", [True, False])
+def test_verify_fails_on_an_archive_without_its_metadata_or_packs(start_cluster, names, keeps_summaries):
     cluster = start_cluster(settings=FAST_TIERS)
     archive = cluster.directory / "archive"
     archive_event(cluster, "first")
     cluster.stop_nodes()
     command = ["archive", "verify", f"--set=archive.directory={archive}"]
     run_storylog(*command)
-    for name in names.split():
-        shutil.rmtree(archive / name)
+    if "metadata" in names:
+        shutil.rmtree(archive / "metadata")
+    for path in list_objects(cluster) if "packs" in names else []:
+        path.unlink()
+    if not keeps_summaries:
+        remove_summaries(archive)
     assert f"{names.split()[0]}/" in str(run_storylog(*command, expected_status=1).records)
 
 

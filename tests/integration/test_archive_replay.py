@@ -14,7 +14,7 @@ from support.cli import STORYLOG_BINARY, run_storylog
 from support.cluster import run_cluster
 from support.waiting import wait_until
 
-FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms"}
+FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.archive_grace": "300ms"}
 
 
 def replay_archive(settings, *arguments, expected_status=None):
@@ -158,7 +158,7 @@ def flip_first_bytes(path):
 @pytest.mark.parametrize("damage_file", [os.unlink, flip_first_bytes, lambda path: os.truncate(path, 100)])
 def test_damaged_object_is_data_loss_only_for_its_range(archive, tmp_path, damage_file):
     settings = {"archive.directory": shutil.copytree(archive.settings["archive.directory"], tmp_path / "archive")}
-    damage_file(max(tmp_path.glob("archive/segments/*/*.segments"), key=lambda path: path.stat().st_size))
+    damage_file(max(tmp_path.glob("archive/packs/*/*/*.pack"), key=lambda path: path.stat().st_size))
 
     *events, error = replay_archive(settings, "lab", f"--end={archive.end}", expected_status=1).records
     assert error["error"] == "DATA_LOSS" and "lab/a" in error["message"]

@@ -291,7 +291,7 @@ def test_damaged_backup_fails_verification_and_restore_until_it_is_repaired(stop
     location = BackupLocation.in_directory(backup, stopped_archive)
     name = location.create_backup()
     restore = ["restore", name, f"--set=archive.directory={restored}"]
-    paths = sorted(backup.glob("objects/segments/*/*"))
+    paths = sorted(backup.glob("objects/packs/*/*/*.pack*"))
     for path in paths:
         content = path.read_bytes()
         path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
@@ -311,7 +311,7 @@ def test_damaged_backup_fails_verification_and_restore_until_it_is_repaired(stop
 def test_backup_of_an_archive_that_has_lost_an_object_is_recorded_and_fails(stopped_archive, tmp_path):
     archive = shutil.copytree(stopped_archive, tmp_path / "archive")
     location = BackupLocation.in_directory(tmp_path / "backup", archive)
-    for path in archive.glob("segments/*/*"):
+    for path in archive.glob("packs/*/*/*.pack"):
         os.truncate(path, 10)
     *losses, summary = location.run_command("create", expected_status=1).records
     assert "c/s" in {lost_range["story"] for loss in losses for lost_range in loss["ranges"]}
@@ -325,7 +325,7 @@ def test_wrong_locations_and_names_are_refused_and_change_nothing(stopped_archiv
     empty.mkdir()
     (other / "storylog-archive").mkdir(parents=True)
     (other / "storylog-archive/v1-cluster-2-member-1-of-1").write_text("marker")
-    shutil.copytree(stopped_archive / "segments", other / "segments")
+    shutil.copytree(stopped_archive / "packs", other / "packs")
     location = BackupLocation.in_directory(backup, stopped_archive)
     name = location.create_backup()
     expected_files = read_files(tmp_path), read_files(stopped_archive)
@@ -367,7 +367,7 @@ def test_commands_of_the_runbook_back_up_and_restore(stopped_archive, tmp_path):
     for title in ("Back up", "Restore a backup of an earlier release"):
         run_section(title)
         # Corruption changes neither the size nor the modification time.
-        for path in archive.glob("segments/*/*"):
+        for path in archive.glob("packs/*/*/*.pack"):
             status = path.stat()
             path.write_bytes(bytes(status.st_size))
             os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))

@@ -217,7 +217,8 @@ def test_backup_with_the_markers_of_two_clusters_is_refused(tmp_path):
 
 
 def test_verification_names_a_truncated_rewritten_object(start_cluster, tmp_path):
-    cluster = start_cluster(settings=FAST_SETTINGS)
+    # A single merger writes shared objects, as earlier releases did, and only its collector would pack them.
+    cluster = start_cluster(mergers=1, settings=FAST_SETTINGS | {"tiers.collect_interval": "1h"})
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         wait_until_chronicle_archived(cluster, "c", append_events(client, "c/s")[-1][0] + 1)
     kill_all_nodes(cluster)

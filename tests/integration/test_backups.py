@@ -39,6 +39,10 @@ def copy_archive_entries(archive, backup, names):
                 pass
 
 
+def list_packs(archive):
+    return {path.relative_to(archive) for path in archive.glob("packs/*/*/*.pack")}
+
+
 def start_backup(cluster, backup):
     copy_archive_entries(cluster.directory / "archive", backup, FIRST_DIRECTORIES)
 
@@ -133,17 +137,15 @@ def test_deletion_during_the_copy_stays_in_effect_and_spares_the_other_stories(s
     cluster = start_cluster(settings=SETTINGS | {"tiers.archive_grace": "1s"})
     archive = cluster.directory / "archive"
     with storylog.connect(cluster.endpoint, timeout=60) as client:
-        events = []
-        # Stories share an archive object only if they hash to the same merger.
-        for index in range(20):
-            append_events(client, "deleted/s", 1)
-            events += append_events(client, f"kept/s{index}", 1)
+        append_events(client, "deleted/s", 1)
+        events = append_events(client, "kept/s")
     for chronicle in ("deleted", "kept"):
         wait_until_chronicle_archived(cluster, chronicle, events[-1][0] + 1)
     start_backup(cluster, tmp_path / "backup")
+    packs = list_packs(archive)
     cluster.run_client_command("story", "delete", "deleted/s")
     wait_until_chronicle_archived(cluster, "deleted", time.time_ns() + 10**9)
-    wait_until(lambda: any(not path.with_suffix("").exists() for path in archive.glob("segments/*/*.redirect")))
+    wait_until(lambda: packs - list_packs(archive))
     finish_backup(cluster, tmp_path / "backup")
     run_storylog("archive", "verify", f"--set=archive.directory={tmp_path / 'backup'}")
     restore_archive(cluster, tmp_path / "backup")
@@ -154,68 +156,29 @@ def test_deletion_during_the_copy_stays_in_effect_and_spares_the_other_stories(s
             client.story("deleted/s").append("payload", timeout=60)
 
 
-def list_segment_objects(archive):
-    return {*archive.glob("segments/*/*.segments"), *archive.glob("rewritten/*/*/*.segments")}
-
-
-def delete_and_collect_chronicle(cluster, chronicle):
-    """Returns once shared objects have been rewritten, and the source object of every rewrite is deleted."""
+def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_any_two_steps(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS | {"tiers.archive_after": "100ms", "tiers.archive_grace": "100ms"})
     archive = cluster.directory / "archive"
-    earlier_objects = list_segment_objects(archive)
-    cluster.run_client_command("chronicle", "delete", chronicle)
-
-    def is_collected():
-        objects = list_segment_objects(archive)
-        has_rewrite = any(path.is_relative_to(archive / "rewritten") for path in objects - earlier_objects)
-        # A rewritten object is named UPLOAD_ID-ORIGINAL_NAME.
-        original_names = {path.name.split("-")[-1] for path in objects}
-        return has_rewrite and len(original_names) == len(objects)
-
-    wait_until(is_collected)
-
-
-def test_documented_copy_order_tolerates_a_chronicle_collection_between_any_two_steps(start_cluster, tmp_path):
-    cluster = start_cluster(settings=SETTINGS | {"tiers.archive_grace": "1s"})
-    archive = cluster.directory / "archive"
-    # The first collection moves events from segments/ to rewritten/, and the second one within rewritten/.
-    deleted_chronicles = ["first", "second"]
-    # Stories share an archive object only if they hash to the same merger.
-    for index in range(12):
-        for chronicle in [*deleted_chronicles, "kept"]:
-            cluster.run_client_command("append", f"{chronicle}/s{index}", f"payload-{index}")
-    end = cluster.run_client_command("append", "kept/s0", "excluded").record["timestamp"]
-    expected_events = cluster.replay_events("kept", f"--end={end}", "--wait=60s")
-    assert len(expected_events) == 12
-    for chronicle in [*deleted_chronicles, "kept"]:
-        wait_until_chronicle_archived(cluster, chronicle, end)
-    documented_order = FIRST_DIRECTORIES + list_remaining_entries(archive)
-    alphabetical_order = FIRST_DIRECTORIES + sorted(list_remaining_entries(archive))
-
-    # Each copy is interrupted by the collection of `chronicle` after `step_count` entries of its order.
-    documented_backups, alphabetical_backup = [], tmp_path / "alphabetical"
-    for chronicle in deleted_chronicles:
-        copies = [
-            (tmp_path / f"{chronicle}-before-{name}", documented_order, step_count)
-            for step_count, name in enumerate(documented_order)
-        ]
-        documented_backups += [backup for backup, _, _ in copies]
-        if chronicle == "first":
-            copies.append((alphabetical_backup, alphabetical_order, alphabetical_order.index("segments")))
-        for backup, order, step_count in copies:
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        end = append_events(client, "c/s")[-1][0] + 1
+        wait_until_chronicle_archived(cluster, "c", end)
+        expected_events = cluster.replay_events("c", f"--end={end}", "--wait=60s")
+        packs = list_packs(archive)
+        order = FIRST_DIRECTORIES + list_remaining_entries(archive)
+        backups = [tmp_path / f"before-{name}" for name in order]
+        for step_count, backup in enumerate(backups):
             copy_archive_entries(archive, backup, order[:step_count])
-        delete_and_collect_chronicle(cluster, chronicle)
-        for backup, order, step_count in copies:
-            copy_archive_entries(archive, backup, order[step_count:])
+        while not packs - list_packs(archive):
+            wait_until_archived(client, "c/s", append_events(client, "c/s", 1))
+    cluster.stop_nodes()
+    for step_count, backup in enumerate(backups):
+        copy_archive_entries(archive, backup, order[step_count:])
 
-    # This failure proves that the collection moved events of "kept".
-    refusal = replay_archive(alphabetical_backup, "kept", f"--end={end}", expected_status=1)
-    assert refusal.records[-1]["error"] == "DATA_LOSS"
-    for backup in documented_backups:
-        *events, verdict = replay_archive(backup, "kept", f"--end={end}", expected_status=0).records
+    for backup in backups:
+        *events, verdict = replay_archive(backup, "c", f"--end={end}", expected_status=0).records
         assert (events, verdict["verdict"]) == (expected_events, "complete"), backup.name
-    for name in ("first-before-segments", "first-before-rewritten", "second-before-rewritten"):
-        restore_archive(cluster, tmp_path / name)
-        assert cluster.replay_events("kept", f"--end={end}", "--wait=60s") == expected_events, name
+    restore_archive(cluster, tmp_path / "before-packs")
+    assert cluster.replay_events("c", f"--end={end}", "--wait=60s") == expected_events
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
@@ -254,14 +217,14 @@ def test_gap_in_the_archive_is_a_loss_only_if_it_was_once_archived(start_cluster
         for index in range(3):
             events += append_events(client, "c/s", 1)
             wait_until_chronicle_archived(cluster, "c", events[-1][0] + 10**9)
-            objects.append({path.relative_to(archive) for path in archive.glob("segments/*/*.segments")})
+            objects.append(list_packs(archive))
             if index == 0:
                 start_backup(cluster, backup)
     # This is what a reader sees that lists the second object's directory before its upload.
     finish_backup(cluster, backup)
     for path in objects[1] - objects[0]:
         (backup / path).unlink()
-    shutil.rmtree(backup / "summaries")
+        (backup / path).with_suffix(".summary").unlink()
 
     event, verdict = replay_archive(backup, "c/s", expected_status=3).records
     assert event["operation_id"] == events[0][1]

@@ -11,7 +11,12 @@ from support.cli import run_storylog
 from support.etcd import EtcdOperator
 from support.waiting import wait_until
 
-SETTINGS = {"tiers.merge_after": "100ms", "tiers.archive_after": "500ms", "tiers.collect_interval": "200ms"}
+SETTINGS = {
+    "tiers.merge_after": "100ms",
+    "tiers.archive_after": "500ms",
+    "tiers.archive_grace": "300ms",
+    "tiers.collect_interval": "200ms",
+}
 REFUSAL = "refusing etcd"
 
 

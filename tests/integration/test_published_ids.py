@@ -8,6 +8,7 @@ STORY = "ids/story"
 FAST_TIERS = {
     "tiers.merge_after": "100ms",
     "tiers.archive_after": "200ms",
+    "tiers.archive_grace": "300ms",
     "keeper.snapshot_interval": "100ms",
 }
 

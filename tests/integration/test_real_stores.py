@@ -13,7 +13,7 @@ from support.minio import BUCKET
 from support.waiting import wait_until
 
 STORY = "lab/story"
-FAST_TIERS = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms"}
+FAST_TIERS = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms", "tiers.archive_grace": "300ms"}
 
 
 def append_and_wait(cluster, payload, watermark):
@@ -73,11 +73,11 @@ def mount_caching_view(source, view):
 def test_cached_absence_of_a_directory_is_not_data_loss(start_cluster, tmp_path):
     cluster = start_cluster(settings=FAST_TIERS)
     append_and_wait(cluster, "first", "archived_through")
-    segments = cluster.directory / "archive/segments"
+    packs = cluster.directory / "archive/packs"
     with contextlib.ExitStack() as stack:
         views = {}
         for name in ("merger-0", "merger-1"):
-            views[name] = stack.enter_context(mount_caching_view(segments.parent, tmp_path / name))
+            views[name] = stack.enter_context(mount_caching_view(packs.parent, tmp_path / name))
             cluster.start_nodes({"archive.directory": views[name]})
             cluster.restart_node(name)
         stack.callback(cluster.stop_nodes)
@@ -87,7 +87,7 @@ def test_cached_absence_of_a_directory_is_not_data_loss(start_cluster, tmp_path)
             for name in views:
                 cluster.signal_node(name, signal.SIGSTOP)
                 pause.callback(cluster.signal_node, name, signal.SIGCONT)
-            pause.callback(Path.rename, segments.rename(segments.with_name("hidden")), segments)
-            assert not any((view / "segments").exists() for view in views.values())
+            pause.callback(Path.rename, packs.rename(packs.with_name("hidden")), packs)
+            assert not any((view / "packs").exists() for view in views.values())
 
         assert list_archived_payloads(cluster) == ["first"]

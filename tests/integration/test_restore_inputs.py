@@ -42,7 +42,7 @@ def test_segments_that_are_newer_than_the_metadata_repeat_no_operation_id(start_
 
         first_time = append_reused_id("first")
         wait_until_chronicle_archived(cluster, "c", first_time + 1)
-        copy_objects(archive / "segments", backup / "segments")
+        copy_objects(archive / "packs", backup / "packs")
         wait_until(lambda: client.admin().describe_story("c/reused").retained_from > first_time)
         expected_times["c/reused"] = [append_reused_id("second")]
         expected_times["c/extended"].append(append_events(client, "c/extended", 1)[0][0])
@@ -86,7 +86,7 @@ def test_restore_with_outdated_metadata_repeats_no_operation_id(
 
         first_time = append_reused_id("first")
         wait_until_chronicle_archived(cluster, "c", first_time + 1)
-        copy_objects(archive / "segments", backup / "segments")
+        copy_objects(archive / "packs", backup / "packs")
         wait_until(lambda: client.admin().describe_story("c/s").retained_from > first_time)
         second_time = append_reused_id("second")
         wait_until_chronicle_archived(cluster, "c", second_time + 1)

@@ -6,7 +6,7 @@ from pathlib import Path
 from support.waiting import wait_until
 
 STORY = "tiers/campaign"
-FAST_TIERS = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms"}
+FAST_TIERS = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms", "tiers.archive_grace": "300ms"}
 MERGED_TIER_ONLY = {**FAST_TIERS, "tiers.archive_after": "1h", "node.disk_reserve_bytes": 0}
 
 
@@ -52,13 +52,13 @@ def test_archive_serves_the_events_after_a_restart_and_reports_damage(start_clus
     cluster = start_cluster(settings=FAST_TIERS | {"tiers.archive_grace": "1s"})
     events = append_events(cluster)
     wait_for_watermark(cluster, "archived_through", events)
-    wait_until(lambda: not list_merged_files(cluster) and not list(cluster.directory.glob("merger-*/uploads/*")))
+    wait_until(lambda: not list_merged_files(cluster))
     cluster.stop_nodes()
     cluster.start_nodes()
     assert replay_events(cluster) == replay_events(cluster, "--tier=archive") == events
     assert get_replay_error(cluster, "--tier=merged") == "NOT_FOUND"
 
-    flip_bits(list_segment_files(cluster.directory / "archive"))
+    flip_bits(cluster.directory.glob("archive/packs/*/*/*.pack"))
     assert get_replay_error(cluster) == "DATA_LOSS"
 
 

@@ -9,7 +9,12 @@ from pathlib import Path
 from support.cli import run_storylog
 from support.waiting import wait_until
 
-SETTINGS = {"tiers.merge_after": "100ms", "tiers.archive_after": "500ms", "tiers.collect_interval": "200ms"}
+SETTINGS = {
+    "tiers.merge_after": "100ms",
+    "tiers.archive_after": "500ms",
+    "tiers.archive_grace": "300ms",
+    "tiers.collect_interval": "200ms",
+}
 
 
 def append_events(client, path, count=10):

@@ -1,10 +1,13 @@
 """Opens the cluster directories that released versions wrote."""
 
+import shutil
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
 
+from support.cli import run_storylog
+from support.recovery import kill_all_nodes
 from support.streaming import read_record, stream_command
 from support.waiting import wait_until
 from upgrade.released_cluster import (
@@ -19,7 +22,12 @@ from upgrade.released_cluster import (
 
 # Releases before 0.3.0 had neither leases nor spools.
 RECENT_ARCHIVE_NAMES = ["0.3.0-killed.tar.xz", "0.4.0-killed.tar.xz"]
-FAST_TIERS = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.collect_interval": "1s"}
+FAST_TIERS = {
+    "tiers.merge_after": "100ms",
+    "tiers.archive_after": "100ms",
+    "tiers.archive_grace": "300ms",
+    "tiers.collect_interval": "1s",
+}
 
 
 @pytest.fixture(params=sorted(path.name for path in ARCHIVE_DIRECTORY.iterdir()))
@@ -139,6 +147,29 @@ def test_released_cluster_opens_whole_and_moves_to_the_archive(released):
         acknowledgement = cluster.run_client_command("append", story, "--operation-id=after-upgrade", "new").record
         assert not acknowledgement["duplicate"]
         cluster.wait_for_watermark_above(story, "archived_through", acknowledgement["timestamp"])
+    check_cluster(cluster, record)
+
+
+def test_released_archive_becomes_packs_although_the_migration_is_interrupted(released):
+    cluster, record = released
+
+    def list_old_objects():
+        patterns = ["archive/segments/*/*.segments", "archive/rewritten/*/*/*.segments", "merger-*/uploads/*"]
+        return {path for pattern in patterns for path in cluster.directory.glob(pattern)}
+
+    old_objects = list_old_objects()
+    assert old_objects
+    cluster.start_nodes(FAST_TIERS)
+    wait_until(lambda: list(cluster.directory.glob("archive/packs/*/*/*.pack")))
+    kill_all_nodes(cluster)
+    cluster.start_nodes()
+    check_events(cluster, record)
+    wait_until(lambda: not old_objects & list_old_objects(), timeout_seconds=180)
+    kill_all_nodes(cluster)
+    run_storylog("archive", "verify", f"--set=archive.directory={cluster.directory / 'archive'}")
+    for directory in cluster.directory.glob("merger-*/ids-v2"):
+        shutil.rmtree(directory)
+    cluster.start_nodes()
     check_cluster(cluster, record)
 
 

@@ -33,7 +33,7 @@ STORIES = ["lab/single", "lab/split", "lab/recreated"]
 LONG_CLAIM_IDS = ["long/held", "long/free", "long/expired", "long/finished"]
 RETAINED_STORIES = ["lab/retained", "lab/extended"]
 BASE_PORT = 20_000  # Below support.cluster.BASE_PORTS.
-TO_ARCHIVE = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms"}
+TO_ARCHIVE = {"tiers.merge_after": "100ms", "tiers.archive_after": "100ms", "tiers.archive_grace": "300ms"}
 
 
 def append_round(cluster, record, name, event_count):

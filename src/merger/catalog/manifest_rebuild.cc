@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "merger/catalog/catalog_rebuild.h"
-#include "runtime/concurrent_loop.h"
 #include "merger/files/pack_objects.h"
+#include "runtime/concurrent_loop.h"
 
 namespace storylog {
 namespace {

@@ -8,8 +8,8 @@
 #include "core/lru_cache.h"
 #include "merger/files/archive_marker.h"
 #include "merger/files/file_summary.h"
-#include "runtime/post_result.h"
 #include "merger/files/pack_objects.h"
+#include "runtime/post_result.h"
 
 namespace storylog {
 

@@ -237,8 +237,7 @@ void LocalFileStore::write_part(const WriteFilePartRequest& request, const Share
     write_start_times_.erase(start_time);
     callback(result);
   };
-  if (!request.is_last)
-    return write_pool_->compute_result(store_part, finish_write);
+  if (!request.is_last) return write_pool_->compute_result(store_part, finish_write);
   STORYLOG_COVER("merger.copy_received");
   const auto store_and_commit = [=, this] {
     const Result<void> written = store_part();

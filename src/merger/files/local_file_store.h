@@ -26,7 +26,7 @@ struct LocalFile {
   bool was_move_attempted = false;
   bool is_overdue = false;     // Its stories' owners are packing it, which this merger's cached records do not show.
   bool is_review_due = false;  // The owners say that they have packed all of it.
-  bool is_verified = false;  // This process has verified the checksum of its content.
+  bool is_verified = false;    // This process has verified the checksum of its content.
   MonotonicTime opened_at;
   MonotonicTime scrubbed_at;
   MonotonicTime reviewed_at;  // When the entries were last compared with the catalog.

@@ -1,11 +1,11 @@
 #include "merger/files/pack_objects.h"
 
+#include "core/hash.h"
 #include "core/logging.h"
 #include "core/units.h"
 #include "merger/files/file_summary.h"
-#include "storage/segment/segment_writer.h"
-#include "core/hash.h"
 #include "storage/segment/sealed_record.h"
+#include "storage/segment/segment_writer.h"
 
 namespace storylog {
 namespace {

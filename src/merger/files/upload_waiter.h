@@ -2,9 +2,9 @@
 
 #include <map>
 
+#include "merger/files/archive.h"
 #include "merger/merger_directory.h"
 #include "schema/catalog.h"
-#include "merger/files/archive.h"
 
 namespace storylog {
 
@@ -22,7 +22,7 @@ class UploadWaiter {
   struct Uploader {
     std::map<SegmentFileId, Callback<void>> callbacks;
     bool is_polling = false;
-    int failure_count = 0;                                // Of consecutive polls.
+    int failure_count = 0;                               // Of consecutive polls.
     MonotonicTime stalled_since = MonotonicTime::max();  // It has lacked the archive since then, unlike this merger.
   };
 

@@ -28,7 +28,8 @@ Callback<std::vector<ArchiveObject>> visit_objects(Runtime& runtime,
 
 }  // namespace
 
-ArchiveCollector::ArchiveCollector(Tiers& tiers, PackRequester& requester) : tiers_(tiers), requester_(requester), timer_(tiers.runtime.create_timer()) {
+ArchiveCollector::ArchiveCollector(Tiers& tiers, PackRequester& requester)
+    : tiers_(tiers), requester_(requester), timer_(tiers.runtime.create_timer()) {
   if (tiers.archive.is_configured()) schedule_pass();
 }
 

@@ -39,7 +39,7 @@ class ArchiveCollector {
   PackRequester& requester_;
   std::optional<size_t> estimated_file_count_;  // Of the whole archive.
   uint64_t tree_pass_count_ = 0;
-  std::set<std::string> obsolete_keys_;      // Of the objects whose deletion waits for the mirror.
+  std::set<std::string> obsolete_keys_;  // Of the objects whose deletion waits for the mirror.
   std::unique_ptr<Timer> timer_;
 };
 

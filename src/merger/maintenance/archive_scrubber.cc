@@ -255,8 +255,9 @@ void ArchiveScrubber::add_loss(const SegmentFileEntry& entry) {
     has_new_losses_ = true;
     STORYLOG_LOG(kError, "found {} missing or damaged: story {:?} has lost [{}, {})", describe_file(entry.extent), path,
                  entry.extent.empty_through, entry.extent.end);
-    is_known_object || !entry.extent.is_archived() || entry.extent.is_pack() ? finish_check(size_bytes)
-                                                   : tiers_.archive.read_summary(entry.extent, on_summary);
+    is_known_object || !entry.extent.is_archived() || entry.extent.is_pack()
+        ? finish_check(size_bytes)
+        : tiers_.archive.read_summary(entry.extent, on_summary);
   };
   read_record<StoryPathRecord>(tiers_.metadata, make_story_path_key(entry.story), on_path);
 }

@@ -21,7 +21,8 @@ EmptyTailArchiver::EmptyTailArchiver(Tiers& tiers, const MetadataArchiver& metad
 
 void EmptyTailArchiver::schedule_pass(size_t story_count) {
   const Duration interval = kPassIntervalPerStory * static_cast<int64_t>(story_count);
-  timer_->start(std::max(std::clamp(tiers_.options.archive_after, kMinPassInterval, kMaxBaseInterval), interval), [this] { start_pass(); });
+  timer_->start(std::max(std::clamp(tiers_.options.archive_after, kMinPassInterval, kMaxBaseInterval), interval),
+                [this] { start_pass(); });
 }
 
 void EmptyTailArchiver::start_pass() {

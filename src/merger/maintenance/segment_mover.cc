@@ -57,8 +57,7 @@ SegmentMover::SegmentMover(Tiers& tiers)
 void SegmentMover::move_segments(SegmentMove move, Catalog::RecordsCallback callback) {
   std::ranges::sort(move.sources, {},
                     [](const SegmentFileEntry& source) { return std::pair(source.story, source.extent.start); });
-  const auto operation =
-      std::make_shared<Operation>(Operation{std::move(move), std::move(callback)});
+  const auto operation = std::make_shared<Operation>(Operation{std::move(move), std::move(callback)});
   has_publication_failed_ ? probe_catalog(operation) : fetch_sources(operation);
 }
 
@@ -100,13 +99,13 @@ void SegmentMover::store_copies(const std::shared_ptr<Operation>& operation) {
     STORYLOG_LOG(kWarning, "cannot store moved segments: {}", file.error());
     operation->callback({});
   };
-  copy_pool_->compute_result(
-      [operation] { return join_segments(operation->move, std::move(operation->segments)); },
-      [this, on_stored](SegmentFileDraft draft) {
-        if (draft.table.entries.empty()) return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
-        STORYLOG_COVER("merger.move_sources_read");
-        tiers_.replicator.store_two_copies(std::move(draft), on_stored);
-      });
+  copy_pool_->compute_result([operation] { return join_segments(operation->move, std::move(operation->segments)); },
+                             [this, on_stored](SegmentFileDraft draft) {
+                               if (draft.table.entries.empty())
+                                 return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
+                               STORYLOG_COVER("merger.move_sources_read");
+                               tiers_.replicator.store_two_copies(std::move(draft), on_stored);
+                             });
 }
 
 void SegmentMover::publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback) {

@@ -9,7 +9,7 @@ namespace storylog {
 
 struct SegmentMove {
   std::vector<SegmentFileEntry> sources;  // Published segments in the merged tier.
-  SegmentFileTable table;  // The initial table of the new file, without entries.
+  SegmentFileTable table;                 // The initial table of the new file, without entries.
 };
 
 // Repair and compaction are one operation: copy segments into a new merged file, and publish the copies.

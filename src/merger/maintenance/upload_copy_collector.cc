@@ -21,19 +21,19 @@ UploadCopyCollector::UploadCopyCollector(Tiers& tiers, PackRequester& requester)
 void UploadCopyCollector::run_pass() {
   const std::set<SegmentFileId>& copies = tiers_.local_files.get_upload_copies();
   if (copies.empty()) return;
-  const auto review_next_copy = [this, files = std::vector(copies.begin(), copies.end())](size_t index,
-                                                                                          const Task& on_done) {
-    review_copy(files[index], on_done);
-  };
-  run_concurrent_loop(tiers_.runtime, copies.size(), 1, review_next_copy,
-                      [this] { tiers_.session.schedule_task(tiers_.options.collect_interval, [this] { run_pass(); }); });
+  const auto review_next_copy = [this, files = std::vector(copies.begin(), copies.end())](
+                                    size_t index, const Task& on_done) { review_copy(files[index], on_done); };
+  run_concurrent_loop(tiers_.runtime, copies.size(), 1, review_next_copy, [this] {
+    tiers_.session.schedule_task(tiers_.options.collect_interval, [this] { run_pass(); });
+  });
 }
 
 void UploadCopyCollector::review_copy(SegmentFileId file, const Task& on_done) {
   tiers_.local_files.load_upload_table(file, [=, this](const Result<std::pair<SegmentFileTable, uint64_t>>& copy) {
     if (!copy && copy.error().code == ErrorCode::kDataLoss) remove_copy(file);
     if (!copy) return on_done();
-    // Only the first read follows the upload by a whole period: a merger may restore an object of manifests at any time.
+    // Only the first read follows the upload by a whole period: a merger may restore an object of manifests at any
+    // time.
     if (lost_objects_.contains(file)) return review_last_copy(copy->first, on_done);
     const auto verify_object = [file, size_bytes = copy->second](ObjectStore& store) -> Result<void> {
       const Result<VerifiedFile> verified = verify_archived_file(store, file, size_bytes);

@@ -64,7 +64,8 @@ void PackBuilder::enqueue_build(BuildPackRequest request, const Responder<BuildP
   if (queued_builds_.size() >= kMaxQueuedBuildCount)
     return responder.send_error(make_error(ErrorCode::kOverloaded, "{} packs are queued", queued_builds_.size()));
   uint64_t size_bytes = 0;
-  for (const Extent& source : request.plan.sources) size_bytes += request.plan.is_manifest ? 0 : source.bytes.size_bytes;
+  for (const Extent& source : request.plan.sources)
+    size_bytes += request.plan.is_manifest ? 0 : source.bytes.size_bytes;
   queued_builds_.push_back({std::move(request), responder, size_bytes});
   start_builds();
 }

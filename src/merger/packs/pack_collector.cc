@@ -20,7 +20,8 @@ SegmentFileEntry make_entry(const ListedPack& pack) { return {pack.name.pack_sto
 
 // Blocks. The pack's own object is the last, so that no verifier finds a summary without it.
 Result<void> delete_objects(ObjectStore& store, ListedPack pack) {
-  std::ranges::stable_partition(pack.objects, [](const ObjectInfo& object) { return !object.key.ends_with(kPackSuffix); });
+  std::ranges::stable_partition(pack.objects,
+                                [](const ObjectInfo& object) { return !object.key.ends_with(kPackSuffix); });
   for (const ObjectInfo& object : pack.objects) {
     if (auto deleted = store.delete_object(object.key); !deleted) return deleted;
   }
@@ -102,19 +103,18 @@ void PackCollector::review_pack(const PagePointer& page, size_t index, const Tas
     if (!state) return skip_pack();
     const bool is_final = *state == SegmentState::kLive || is_expired(make_entry(pack), *record);
     if (!is_final && page->current_stories.insert(story).second) {
-      return tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& read) {
-        page->has_failed = !read;
-        review_pack(page, index, on_done);
-      });
+      return tiers_.catalog.read_record(story, Freshness::kCurrent,
+                                        [=, this](const Result<CatalogRecordPointer>& read) {
+                                          page->has_failed = !read;
+                                          review_pack(page, index, on_done);
+                                        });
     }
     record_state(*page, pack, *record, *state);
     const ObjectInfo* object = pack.find_object();
     if (*state != SegmentState::kLive || object == nullptr || pack.find_object(kSummarySuffix)) return on_done();
-    tiers_.archive.run_maintenance_job<void>(
-        [stored = ArchiveObject{pack.name.file, object->key, object->size_bytes}](ObjectStore& store) {
-          return restore_file_summary(store, stored);
-        },
-        [on_done](const Result<void>& /*restored*/) { on_done(); });
+    tiers_.archive.run_maintenance_job<void>([stored = ArchiveObject{pack.name.file, object->key, object->size_bytes}](
+                                                 ObjectStore& store) { return restore_file_summary(store, stored); },
+                                             [on_done](const Result<void>& /*restored*/) { on_done(); });
   };
   const auto on_read = [=, this, &pack](const Result<CatalogRecordPointer>& record) {
     page->has_failed = !record;

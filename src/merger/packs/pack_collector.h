@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "merger/packs/pack_requester.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/packs/pack_requester.h"
 
 namespace storylog {
 

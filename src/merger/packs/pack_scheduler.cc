@@ -35,7 +35,8 @@ Timestamp get_unmerged_through(const CatalogRecord& record) {
 void read_story_record(MetadataStore& metadata, StoryId id, const Callback<std::optional<StoryRecord>>& callback) {
   const auto on_story = [id, callback](const Result<StoredRecord<StoryRecord>>& stored) {
     if (!stored) return callback(stored.error());
-    const bool exists = stored->record && stored->record->story.id == id && stored->record->state < StoryState::kDeleted;
+    const bool exists =
+        stored->record && stored->record->story.id == id && stored->record->state < StoryState::kDeleted;
     callback(exists ? stored->record : std::nullopt);
   };
   read_record<StoryPathRecord>(metadata, make_story_path_key(id),
@@ -99,7 +100,8 @@ PackRules PackScheduler::make_rules(const Story& story) const {
 
 std::vector<PackPlan> PackScheduler::plan_lane(const Story& story, const CatalogRecord& record, Lane lane) const {
   std::vector<PackPlan> plans = story.packs.plan_packs(record, make_rules(story), tiers_.get_monotonic_time());
-  std::erase_if(plans, [lane](const PackPlan& plan) { return is_shared(plan.sources.front()) != (lane == kSharedLane); });
+  std::erase_if(plans,
+                [lane](const PackPlan& plan) { return is_shared(plan.sources.front()) != (lane == kSharedLane); });
   return plans;
 }
 
@@ -226,12 +228,13 @@ void PackScheduler::finish_build(PackId pack, const Result<BuildPackReply>& repl
   StoryPacks& packs = stories_.at(id).packs;
   if (reply && reply->pack && packs.start_grace_period(pack, *reply->pack)) {
     STORYLOG_COVER("merger.pack_uploaded");
-    tiers_.upload_waiter.wait_until_durable(reply->pack->file, builder, [this, id = id, pack](const Result<void>& durable) {
-      if (!durable) return fail_pack(id, pack);
-      stories_.at(id).packs.confirm_pack(pack);
-      publishable_stories_.insert(id);
-      tiers_.runtime.post_task([this] { publish_packs(); });
-    });
+    tiers_.upload_waiter.wait_until_durable(reply->pack->file, builder,
+                                            [this, id = id, pack](const Result<void>& durable) {
+                                              if (!durable) return fail_pack(id, pack);
+                                              stories_.at(id).packs.confirm_pack(pack);
+                                              publishable_stories_.insert(id);
+                                              tiers_.runtime.post_task([this] { publish_packs(); });
+                                            });
     return start_loads();
   }
   if (reply) {

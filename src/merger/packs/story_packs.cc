@@ -85,8 +85,9 @@ void StoryPacks::apply_record(const CatalogRecord& record) {
   std::erase_if(packs_, [&](const auto& entry) {
     return entry.second.phase == Phase::kDurable && !can_publish(record, entry.second);
   });
-  std::erase_if(unreadable_sources_,
-                [&](const auto& entry) { return !has_pack_sources(record, {&entry.second.extent, 1}); });
+  std::erase_if(unreadable_sources_, [&](const auto& entry) {
+    return !has_pack_sources(record, {&entry.second.extent, 1});
+  });
 }
 
 bool StoryPacks::can_publish(const CatalogRecord& record, const Pack& pack) {

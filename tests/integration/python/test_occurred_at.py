@@ -91,7 +91,9 @@ def test_spool_and_resend_keep_the_time_of_the_call(client, story, tmp_path):
 
 def test_every_tier_and_export_has_the_same_times(start_cluster):
     export = pytest.importorskip("storylog.export")
-    cluster = start_cluster(settings={"tiers.merge_after": "200ms", "tiers.archive_after": "300ms"})
+    cluster = start_cluster(
+        settings={"tiers.merge_after": "200ms", "tiers.archive_after": "300ms", "tiers.archive_grace": "300ms"}
+    )
     with storylog.connect(cluster.endpoint) as client:
         story = client.story("chronicle/story")
         with story.writer() as writer:

@@ -117,10 +117,8 @@ def damaged_cluster(start_cluster):
         for index in range(3):
             [acknowledgement] = append_events(client.story("lab/story"), [index])
             wait_until_chronicle_archived(cluster, "lab", acknowledgement.timestamp + 1)
-            object_sets.append(set(cluster.directory.glob("archive/segments/*/*.segments")))
-    wait_until(
-        lambda: not [*cluster.directory.glob("merger-*/uploads/*"), *cluster.directory.glob("merger-*/segments/*")]
-    )
+            object_sets.append(set(cluster.directory.glob("archive/packs/*/*/*.pack")))
+    wait_until(lambda: not list(cluster.directory.glob("merger-*/segments/*")))
     cluster.stop_nodes()
     for path in object_sets[1] - object_sets[0]:
         path.unlink()

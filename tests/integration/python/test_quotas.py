@@ -9,7 +9,12 @@ import storylog
 from support.http_client import HttpClient, make_story_url
 from support.waiting import wait_until
 
-SETTINGS = {"tiers.merge_after": "50ms", "tiers.archive_after": "100ms", "tiers.collect_interval": "500ms"}
+SETTINGS = {
+    "tiers.merge_after": "50ms",
+    "tiers.archive_after": "100ms",
+    "tiers.archive_grace": "300ms",
+    "tiers.collect_interval": "500ms",
+}
 
 
 def try_append(story):

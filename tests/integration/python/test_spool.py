@@ -26,7 +26,12 @@ from support.retention import drop_operation_ids
 from support.waiting import wait_until
 
 FRAME_MAGIC = b"\xf5SEV"
-ARCHIVE_SETTINGS = {"tiers.merge_after": "100ms", "tiers.archive_after": "500ms", "tiers.collect_interval": "200ms"}
+ARCHIVE_SETTINGS = {
+    "tiers.merge_after": "100ms",
+    "tiers.archive_after": "500ms",
+    "tiers.archive_grace": "300ms",
+    "tiers.collect_interval": "200ms",
+}
 
 
 @pytest.fixture

@@ -34,7 +34,8 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.coordinator.replace_after, {2s, 5s});
   options.merger.merge_after = random.draw_choice<Duration>({100ms, 500ms, 2s, 5s});
   options.merger.archive_after = random.draw_choice<Duration>({100ms, 500ms, 3s, 30s});
-  options.merger.archive_grace = random.draw_bool(0.1) ? options.merger.archive_grace : random.draw_choice<Duration>({200ms, 1s, 2s, 5s, 15s});
+  options.merger.archive_grace =
+      random.draw_bool(0.1) ? options.merger.archive_grace : random.draw_choice<Duration>({200ms, 1s, 2s, 5s, 15s});
   options.merger.permanent_pack_bytes = random.draw_choice<uint64_t>({1, 4 * kKiB, 64 * kKiB, 32 * kMiB});
   options.merger.replaced_pack_grace_count = random.draw_choice({0, 0, 1, 30});
   vary_setting(random, options.merger.read_slice_bytes, {kKiB, 16 * kKiB});

@@ -9,6 +9,7 @@
 #include "recovery/backup/backup_deletion.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
+#include "support/rewritten_objects.h"
 
 namespace storylog {
 

@@ -9,8 +9,8 @@
 #include "recovery/backup/backup_restore.h"
 #include "recovery/backup/object_transfer.h"
 #include "runtime/linux/linux_runtime.h"
-#include "support/temporary_directory.h"
 #include "support/rewritten_objects.h"
+#include "support/temporary_directory.h"
 
 namespace storylog {
 namespace {

@@ -224,8 +224,8 @@ TEST_P(HandoffStep, PausedOwnerIsReplacedAndResumesHarmlessly) {
 
 INSTANTIATE_TEST_SUITE_P(, HandoffStep,
                          testing::Values("pending_ranges_read", "copy_received", "copy_synced", "publish_started",
-                                         "publish_finished", "trim_sent", "pack_sources_read", "pack_uploaded", "upload_confirmed", "pack_publish_finished",
-                                         "file_discarded"),
+                                         "publish_finished", "trim_sent", "pack_sources_read", "pack_uploaded",
+                                         "upload_confirmed", "pack_publish_finished", "file_discarded"),
                          [](const auto& info) { return std::string(info.param); });
 
 TEST_F(TierCluster, ManyActiveStoriesKeepTheCatalogWriteRateLow) {

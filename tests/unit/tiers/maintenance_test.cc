@@ -5,11 +5,11 @@
 #include "client/admin_operations.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/files/archive_objects.h"
 #include "merger/files/local_file_store.h"
 #include "schema/merger_peer_messages.h"
 #include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
-#include "merger/files/archive_objects.h"
 
 namespace storylog::simulation {
 namespace {
@@ -366,7 +366,8 @@ class SharedFiles : public TierCluster {
   size_t measure_stored_bytes() {
     size_t size_bytes = 0;
     const auto add_files = [&](const std::map<std::string, std::string>& files) {
-      for (const auto& [path, content] : files) size_bytes += path.ends_with(".segments") || path.ends_with(".pack") ? content.size() : 0;
+      for (const auto& [path, content] : files)
+        size_bytes += path.ends_with(".segments") || path.ends_with(".pack") ? content.size() : 0;
     };
     add_files(simulator_.get_object_store().get_objects());
     for (Host* merger : list_mergers()) add_files(merger->machine.get_disk().take_snapshot().files);

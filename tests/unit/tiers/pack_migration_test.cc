@@ -106,7 +106,8 @@ class PackMigration : public ArchiveCluster {
   }
 
   void lose_object(const Extent& extent) {
-    for (const std::string& key : {make_archive_key(extent), make_summary_key(extent)}) ASSERT_EQ(objects_.erase(key), 1);
+    for (const std::string& key : {make_archive_key(extent), make_summary_key(extent)})
+      ASSERT_EQ(objects_.erase(key), 1);
   }
 
   size_t count_old_objects() {

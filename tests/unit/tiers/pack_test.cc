@@ -3,13 +3,13 @@
 #include "client/read/range_reader.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
 #include "schema/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
-#include "unit/tiers/archive_cluster.h"
 #include "storage/segment/sealed_record.h"
-#include "merger/catalog/catalog_storage.h"
+#include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
 namespace {
@@ -164,15 +164,15 @@ TEST_F(Packs, AnotherMergerBuildsWhileTheUploadsOfTheHolderHang) {
   expect_all_events(Tier::kArchive);
 }
 
-TEST_F(Packs, ADrainThatLeavesOneMergerPacksItsFilesAtOnce) {
+TEST_F(Packs, FilesThatCannotBeRepairedArePackedAtOnce) {
   scenario_.merger_count = 2;
   options_.archive_after = 1h;
   start_cluster();
   append_events();
   wait_until_merged();
-  const Result<void> drained = wait_for_result<void>(
-      [&](auto callback) { change_node(*session_, {find_owner().get_name(), NodeChange::kDrain}, 1min, callback); });
-  ASSERT_TRUE(drained) << drained.error().message;
+  find_owner().machine.kill_processes();
+  find_owner().restart_time = Timestamp::max();
+  EXPECT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) >= end_; }, 30s));
   expect_all_events(Tier::kArchive);
 }
 
@@ -240,7 +240,8 @@ TEST_F(Packs, TheTemporaryPacksOfAnIdleStoryAreJoinedAfterARestart) {
   ASSERT_EQ(get_catalog_record().extents.size(), 4);
   options_.permanent_pack_bytes = 1;
   restart_nodes();
-  EXPECT_TRUE(simulator_.run_until([&] { return std::ranges::all_of(get_catalog_record().extents, &Extent::is_permanent); }));
+  EXPECT_TRUE(
+      simulator_.run_until([&] { return std::ranges::all_of(get_catalog_record().extents, &Extent::is_permanent); }));
   expect_all_events(Tier::kArchive);
 }
 
@@ -286,8 +287,8 @@ class MovingRanges : public Packs, public testing::WithParamInterface<uint64_t> 
   void start_replay(uint32_t page_bytes) {
     const ReplayOptions options{
         .start = decode_event_record(expected_records_.data()).timestamp, .end = end_, .page_bytes = page_bytes};
-    replays_.push_back(
-        {std::make_unique<RangeReader>(*session_, std::vector<std::string>{kStoryPath}, options), expected_records_.size()});
+    replays_.push_back({std::make_unique<RangeReader>(*session_, std::vector<std::string>{kStoryPath}, options),
+                        expected_records_.size()});
   }
 
   // Reads one batch of each replay.
