@@ -86,6 +86,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [tier-catalog](tier-catalog.md): The catalog, and the handoff between tiers
 - [merger-cost](merger-cost.md): What an event costs a merger
 - [archive-grace](archive-grace.md): An archive that loses confirmed uploads
+- [packs](packs.md): One story per archive object, published after its grace period
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted

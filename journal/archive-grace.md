@@ -3,6 +3,8 @@
 One power loss of a single-drive MinIO lost acknowledged events while `status` stayed healthy: the server confirms an upload
 whose rename is only in its page cache, and the mergers had deleted their files. A read directly after the upload proves nothing.
 
+[Packs](packs.md) have since replaced the upload copies and the rewriting that this entry describes.
+
 ## Where the second copy lives
 
 Only the last option was built. The others were rejected by counterexample.
