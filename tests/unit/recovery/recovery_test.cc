@@ -13,12 +13,16 @@
 #include "storage/id_file/id_location.h"
 #include "storage/segment/segment_writer.h"
 #include "unit/tiers/tier_cluster.h"
+#include "merger/files/pack_objects.h"
 
 namespace storylog::simulation {
 namespace {
 
 class RecoveryTest : public TierCluster {
  protected:
+  // The archive's mirror, which is written four times in this period, must lag behind the coordinators'.
+  RecoveryTest() { options_.archive_grace = 5s; }
+
   void destroy_metadata() {
     if (!loss_) loss_.emplace(simulator_, *cluster_);
     loss_->destroy_metadata(100ms, scenario_.has_archive);
@@ -106,8 +110,9 @@ class UnreadableObjectTest : public RecoveryTest {
     simulator_.run_for(2min);  // The archive's mirror and empty tails lag.
   }
 
-  void make_objects_unreadable(const std::string& prefix) {
-    const std::vector<ObjectInfo> objects = *archive_.list_tree(prefix);
+  void make_objects_unreadable(const std::string& prefix, std::string_view suffix = {}) {
+    std::vector<ObjectInfo> objects = *archive_.list_tree(prefix);
+    std::erase_if(objects, [&](const ObjectInfo& object) { return !object.key.ends_with(suffix); });
     ASSERT_FALSE(objects.empty()) << prefix;
     for (const ObjectInfo& object : objects) archive_.get_unreadable_keys().insert(object.key);
   }
@@ -145,14 +150,14 @@ class UnreadableObjectTest : public RecoveryTest {
 };
 
 TEST_F(UnreadableObjectTest, RecoveryFinishesAndKeepsTheSegments) {
-  make_objects_unreadable("segments/");
+  make_objects_unreadable("packs/", ".pack");
   destroy_metadata();
   expect_recovery_to_keep_objects();
   expect_full_service();
 }
 
 TEST_F(UnreadableObjectTest, RestoreFinishesAndKeepsTheSegments) {
-  make_objects_unreadable("segments/");
+  make_objects_unreadable("packs/", ".pack");
   destroy_cluster();
   expect_recovery_to_keep_objects();
 }
@@ -163,12 +168,27 @@ TEST_F(UnreadableObjectTest, RestoreWaitsForASegmentThatIsNewerThanTheMirror) {
   wait_until_archived();
   std::erase_if(archive_.get_objects(), [](const auto& object) { return object.first.starts_with("metadata/"); });
   archive_.get_objects().insert(earlier_objects.begin(), earlier_objects.end());
-  make_objects_unreadable("segments/");
+  make_objects_unreadable("packs/", ".pack");
   destroy_cluster();
   expect_recovery_to_wait_for_objects();
 }
 
-TEST_F(UnreadableObjectTest, RecoveryWaitsIfTheSummaryIsUnreadableToo) {
+// A single merger writes shared objects, and only its collector would pack them.
+class UnreadableSharedObjectTest : public UnreadableObjectTest {
+ protected:
+  UnreadableSharedObjectTest() {
+    scenario_.merger_count = 1;
+    options_.collect_interval = 1h;
+  }
+};
+
+TEST_F(UnreadableSharedObjectTest, RecoveryFinishesAndKeepsTheSegments) {
+  make_objects_unreadable("segments/");
+  destroy_metadata();
+  expect_recovery_to_keep_objects();
+}
+
+TEST_F(UnreadableSharedObjectTest, RecoveryWaitsIfTheSummaryIsUnreadableToo) {
   make_objects_unreadable("segments/");
   make_objects_unreadable("summaries/");
   destroy_metadata();
@@ -585,10 +605,8 @@ TEST_F(RecoveryTest, ReadsAStoryFromTheArchiveThatNoSnapshotHas) {
   std::erase_if(objects, is_change);
   ASSERT_FALSE((*load_mirror(simulator_.get_object_store()))->values.contains(make_story_key(kStoryPath)));
   StoredFiles files;
-  for (size_t index = 0; index < 256; ++index) {
-    const auto tables = read_archive_tables(simulator_.get_object_store(), index);
-    for (const SegmentFileTable& table : *tables) files.add_file(table);
-  }
+  const std::vector<ListedPack> packs = group_pack_objects(*simulator_.get_object_store().list_tree(kPackPrefix));
+  for (const ListedPack& pack : packs) files.add_file(*read_pack_table(simulator_.get_object_store(), pack));
   MetadataImage image((*load_mirror(simulator_.get_object_store()))->values);
   const std::vector<StoryRecord> stories = image.list_newer_stories(files);
   ASSERT_EQ(stories.size(), 2);  // The first is the registry.
