@@ -9,8 +9,6 @@ the running keeper, or `node remove --lost` if its disk was gone. With the keepe
 **Cause.** From reading the code: the keeper still reaches its followers, so it remains the leader. `LeaderCall` in `src/client/session_call.cc` sends a request through
 a follower only if it has the field `allows_forwarding`. The requests that start a handoff, set a retention and end a shard lack it.
 
-**Not fixed.** It was found too late to change these requests and test that change, so no fix was attempted. Followers would have to forward them, and a delayed
-copy must not undo a later change.
+**Fix.** One [relay](../relay.md) carries every request for a leader. `CutOffLeaderTest` has the three changes.
 
-**Test.** `CutOffLeaderTest.KnownIssueReshardSucceeds`, `KnownIssueRetentionChangeSucceeds` and `KnownIssueDeletionSucceeds` are expected to fail. They also check that
-appends and reads continue, and that each change completes once the links are restored. The advice of `status` has no test.
+**Open.** The coordinators still ask a keeper for its load directly, so `status` reports no live leader. That has no test.

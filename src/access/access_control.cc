@@ -61,6 +61,7 @@ AccessControl::AccessControl(Runtime& runtime, RpcServer& server, MetadataStore&
   server.register_handler<AnnounceRevocationRequest>(
       [this](const AnnounceRevocationRequest& request) { verifier_.mark_revoked(request.ids); });
   server.register_handler<CheckWriteRightRequest>([](const CheckWriteRightRequest&) {});  // The policy decides.
+  server.set_authorizer(std::bind_front(&AccessPolicy::authorize_request, &policy_));
   server.set_guard_factory([this] {
     return std::bind_front(&ConnectionGuard::handle_request, std::make_shared<ConnectionGuard>(verifier_, policy_));
   });

@@ -3,6 +3,7 @@
 #include "core/names.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
+#include "rpc/relay_messages.h"
 #include "schema/admin_messages.h"
 #include "schema/append_messages.h"
 #include "schema/claim_messages.h"
@@ -150,6 +151,7 @@ void AccessPolicy::add_keeper_rules() {
   allow_any_token<ChangeClaimRequest>();
   allow_any_token<ListClaimsRequest>();
 
+  allow_any_token<rpc::RelayRequest>();  // The target applies this policy to the relayed request.
   require_path_right<GetStoryStateRequest>(Right::kRead);
   add_rule<GetShardsRequest>([](const TokenRights& rights, const GetShardsRequest& request) {
     return check_resolution(rights, {.path = request.path});

@@ -100,7 +100,7 @@ class Session {
   void list_mergers(Duration timeout, Callback<ListMergersReply> callback);
 
   // Sends an idempotent request, whose reply has a `rejection` field, to the partition's leader. Follows failovers
-  // and retries every rejection except kShardEnded until `timeout`.
+  // and retries every rejection except kShardEnded until `timeout`. Its other keepers relay to an unreachable leader.
   template <typename Request>
   void call_leader(PartitionId partition, Request request, Duration timeout,
                    Callback<typename Request::Reply> callback) {

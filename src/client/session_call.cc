@@ -7,7 +7,7 @@
 namespace storylog::client {
 namespace {
 
-// A failover ends before a probe fails, so forwarding is used only for a leader that its followers can reach.
+// A failover ends before a probe fails, so a relay is used only for a leader that its followers can reach.
 constexpr Duration kProbeTimeout = 290ms;
 constexpr Duration kProbeInterval = 500ms;
 
@@ -28,6 +28,7 @@ class SessionCall : protected RetriedCall::Handler {
  protected:
   // Runs before an attempt is reported as failed.
   virtual void handle_failure(const Error& error) = 0;
+  virtual void handle_rejection(const std::string& /*node_name*/) {}
   virtual void handle_success(const std::string& /*node_name*/) {}
   // Returns whether another node may succeed where one has failed with `error`.
   virtual bool can_retry(const Error& error) const { return is_retryable(error.code); }
@@ -35,11 +36,10 @@ class SessionCall : protected RetriedCall::Handler {
     call_.report_failure(node_name, error, min_delay);
   }
 
-  bool is_forwardable() const { return request_.is_forwardable; }
-
-  void send_request(const NodeEndpoint& node, Duration max_timeout, bool is_forwarded = false) {
-    request_.send_attempt(node.address, std::min(max_timeout, session_.get_time_until(deadline_)), is_forwarded,
-                          call_.get_scope().bind(std::bind_front(&SessionCall::handle_result, this, node.name)));
+  // `node_name` is that of the destination's relay, if it has one.
+  void send_request(const std::string& node_name, const Destination& destination, Duration max_timeout) {
+    request_.send_attempt(destination, std::min(max_timeout, session_.get_time_until(deadline_)),
+                          call_.get_scope().bind(std::bind_front(&SessionCall::handle_result, this, node_name)));
   }
 
   void fail_call(const Error& error) {
@@ -72,6 +72,7 @@ class SessionCall : protected RetriedCall::Handler {
     if (result && !lacks_replica_) replica_failure_ = add_error_context(error, node_name).message;
     is_unanswered_ = error.code == ErrorCode::kOutcomeUnknown;
     if (!is_unanswered_ && !lacks_replica_) definite_failure_ = add_error_context(error, node_name).message;
+    if (result) handle_rejection(node_name);
     handle_failure(error);
     report_failure(node_name, error, result ? rejection->retry_delay : 0ms);
   }
@@ -97,7 +98,7 @@ class CoordinatorCall final : public SessionCall {
     // The attempt ends before the call does, because its error says whether the connection could be opened.
     constexpr Duration kDeadlineMargin = 200us;
     const Duration remaining_time = std::max(session_.get_time_until(deadline_) - kDeadlineMargin, kDeadlineMargin);
-    send_request(node, std::min(attempt_timeout_, remaining_time));
+    send_request(node.name, {node.address}, std::min(attempt_timeout_, remaining_time));
   }
   // If all coordinators are slow, hedging at most doubles their load.
   bool admit_hedge() override { return pending_attempt_count_ < 2; }
@@ -131,19 +132,15 @@ class CoordinatorCall final : public SessionCall {
 class LeaderCall final : public SessionCall {
  public:
   LeaderCall(TaskId id, Session& session, PartitionId partition, ErasedRequest request, Duration timeout)
-      : SessionCall(id, session, request.is_forwardable ? &session.get_node_health() : nullptr, std::move(request),
-                    timeout),
-        partition_(partition) {}
+      : SessionCall(id, session, &session.get_node_health(), std::move(request), timeout), partition_(partition) {}
 
-  void start_attempts() {
-    constexpr RetryPolicy kForwardingPolicy{.hedge_delay = 100ms, .has_independent_copies = true};
-    start_call(is_forwardable() ? kForwardingPolicy : RetryPolicy());
-  }
+  void start_attempts() { start_call({.hedge_delay = 100ms, .has_independent_copies = true}); }
 
  private:
   std::vector<NodeEndpoint> list_nodes() override {
     if (const PartitionRoute* route = session_.find_route(partition_)) {
-      if (!is_forwardable()) return {route->keepers.front()};
+      // Another path would only repeat the leader's answer.
+      if (has_leader_rejected_) return {route->keepers.front()};
       if (call_.get_last_failure().code != ErrorCode::kOverloaded) return route->keepers;
       return {session_.get_node_health().select_node(route->keepers, session_.get_runtime().get_monotonic_time())};
     }
@@ -156,15 +153,16 @@ class LeaderCall final : public SessionCall {
     const PartitionRoute& route = *session_.find_route(partition_);
     epoch_ = route.epoch;
     stall_timer_->start(kStallTimeout, [this] { watch_route(); });
-    const bool is_forwarded = node != route.keepers.front();
-    if (is_forwarded) renew_suspicion(route.keepers.front());
-    send_request(node, Duration::max(), is_forwarded);
+    has_leader_rejected_ = false;
+    const NodeEndpoint& leader = route.keepers.front();
+    if (node != leader) renew_suspicion(leader);
+    send_request(node.name, {leader.address, node != leader ? node.address : Address()}, Duration::max());
   }
 
-  // Forwarding to a leader that is only slow would add to its load.
+  // Relaying to a leader that is only slow would add to its load.
   bool admit_hedge() override {
     const NodeEndpoint& leader = session_.find_route(partition_)->keepers.front();
-    if (!is_forwardable() || session_.get_node_health().is_suspect(leader.name, get_time())) return true;
+    if (session_.get_node_health().is_suspect(leader.name, get_time())) return true;
     if (get_time() >= next_probe_time_) probe_leader(leader);
     return false;
   }
@@ -191,7 +189,11 @@ class LeaderCall final : public SessionCall {
 
   // A leader that answers other requests is reachable, so it needs no probe.
   void handle_success(const std::string& node_name) override {
-    if (is_forwardable()) session_.get_node_health().record_page(node_name, get_time());
+    session_.get_node_health().record_page(node_name, get_time());
+  }
+
+  void handle_rejection(const std::string& node_name) override {
+    has_leader_rejected_ = node_name == session_.find_route(partition_)->keepers.front().name;
   }
 
   void handle_failure(const Error& error) override {
@@ -215,6 +217,7 @@ class LeaderCall final : public SessionCall {
 
   const PartitionId partition_;
   Epoch epoch_;
+  bool has_leader_rejected_ = false;  // The last attempt, on the direct path.
   MonotonicTime next_probe_time_;
   std::unique_ptr<Timer> stall_timer_ = session_.get_runtime().create_timer();
   CallbackScope watch_scope_;

@@ -49,22 +49,19 @@ struct ErasedRequest {
 
   ErasedRequest() = default;
   template <typename Request, typename Reply = typename Request::Reply>
-  ErasedRequest(RpcClient& rpc_client, Request request, Callback<Reply> callback)
-      : is_forwardable(requires { request.allows_forwarding; }) {
+  ErasedRequest(RpcClient& rpc_client, Request request, Callback<Reply> callback) {
     const auto shared_callback = std::make_shared<Callback<Reply>>(std::move(callback));
     report_error = [shared_callback](Error error) { (*shared_callback)(std::move(error)); };
     send_attempt = [&rpc_client, shared_callback, request = std::move(request)](
-                       const Address& address, Duration timeout, [[maybe_unused]] bool is_forwarded,
-                       AttemptHandler handler) mutable {
-      if constexpr (requires { request.allows_forwarding; }) request.allows_forwarding = is_forwarded;
-      send_request(rpc_client, address, request, timeout, shared_callback, std::move(handler));
+                       const Destination& destination, Duration timeout, AttemptHandler handler) {
+      send_request(rpc_client, destination, request, timeout, shared_callback, std::move(handler));
     };
   }
 
   template <typename Request, typename Reply = typename Request::Reply>
-  static void send_request(RpcClient& rpc_client, const Address& address, const Request& request, Duration timeout,
-                           const std::shared_ptr<Callback<Reply>>& callback, AttemptHandler handler) {
-    rpc_client.call(address, request, timeout, [callback, handler = std::move(handler)](Result<Reply> reply) {
+  static void send_request(RpcClient& rpc_client, const Destination& destination, const Request& request,
+                           Duration timeout, const std::shared_ptr<Callback<Reply>>& callback, AttemptHandler handler) {
+    rpc_client.call(destination, request, timeout, [callback, handler = std::move(handler)](Result<Reply> reply) {
       const Task complete = [&] { (*callback)(std::move(reply)); };
       if (!reply) return handler(reply.error(), complete);
       if constexpr (requires { reply->rejection; }) {
@@ -74,8 +71,7 @@ struct ErasedRequest {
     });
   }
 
-  bool is_forwardable = false;  // A partition's other keepers pass it to a leader that the caller cannot reach.
-  std::function<void(const Address&, Duration, bool is_forwarded, AttemptHandler)> send_attempt;
+  std::function<void(const Destination&, Duration, AttemptHandler)> send_attempt;
   std::function<void(Error)> report_error;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/session.h"
 #include "core/compressed_batch.h"
 #include "core/logging.h"
 #include "role/recipient_check.h"
@@ -38,6 +39,7 @@ KeeperService::KeeperService(const NodeContext& node, const KeeperOptions& optio
       create_published_ids_(std::move(create_published_ids)),
       get_wal_bytes_(std::move(get_wal_bytes)),
       resource_monitor_(context_.node, context_.options),
+      relay_(node.server, session.get_rpc_client(), std::bind_front(&KeeperService::is_peer, this)),
       maintenance_timer_(node.runtime, kMaintenanceInterval, [this] { run_maintenance(); }) {
   context_.quotas.set_allowances(quota_file_.get_allowances(), node.runtime.get_monotonic_time());
   register_handlers();
@@ -127,6 +129,12 @@ void KeeperService::register_handlers() {
 PartitionReplica* KeeperService::find_replica(PartitionId partition) {
   const auto replica = replicas_.find(partition);
   return replica == replicas_.end() ? nullptr : &replica->second;
+}
+
+bool KeeperService::is_peer(const Address& address) const {
+  return std::ranges::any_of(replicas_, [&](const auto& entry) {
+    return std::ranges::count(entry.second.get_route().keepers, address, &NodeEndpoint::address) > 0;
+  });
 }
 
 FeedIndex* KeeperService::find_feed_index(PartitionId partition) {

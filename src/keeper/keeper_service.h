@@ -9,6 +9,7 @@
 #include "keeper/read/follow_service.h"
 #include "keeper/resource_monitor.h"
 #include "replication/replication_service.h"
+#include "rpc/relay.h"
 #include "runtime/periodic_timer.h"
 
 namespace storylog::keeper {
@@ -37,6 +38,7 @@ class KeeperService final : public StateMachineHost {
   void register_partition_handler(Function get_partition = &Request::partition);
   void register_handlers();
 
+  bool is_peer(const Address& address) const;
   PartitionReplica* find_replica(PartitionId partition);
   FeedIndex* find_feed_index(PartitionId partition);
   Rejection make_no_replica_rejection(PartitionId partition) const;
@@ -60,6 +62,7 @@ class KeeperService final : public StateMachineHost {
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
   FallbackLookupService lookup_service_{context_};
   std::unique_ptr<Timer> release_timer_ = context_.node.runtime.create_timer();
+  rpc::Relay relay_;
   PeriodicTimer maintenance_timer_;
   CallbackScope scope_;
 };

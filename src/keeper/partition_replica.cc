@@ -5,11 +5,6 @@
 #include "core/names.h"
 
 namespace storylog::keeper {
-namespace {
-
-constexpr Duration kForwardingTimeout = 5s;
-
-}  // namespace
 
 PartitionReplica::Leadership::Leadership(PartitionContext& partition)
     : proposer(partition.log, partition.state, partition.keeper.options),
@@ -116,7 +111,7 @@ const NodeEndpoint* PartitionReplica::find_remote_leader() const {
   return is_remote ? &route.keepers.front() : nullptr;
 }
 
-// An unknown shard is rejected here, because it could open while the call is queued or forwarded.
+// An unknown shard is rejected here, because it could open while the call is queued.
 bool PartitionReplica::authorize_append(const AppendCall& call) const {
   const StoredShard* shard = partition_.state.find_shard(call.request.shard);
   if (shard == nullptr) {
@@ -144,54 +139,25 @@ void PartitionReplica::handle_append(AppendCall call) {
       return send_rejection(call.responder, make_unavailable_rejection(std::move(*cause)));
     return leadership_->appender.submit_append(std::move(call));
   }
-  const NodeEndpoint* leader = find_remote_leader();
-  if (leader != nullptr && call.request.allows_forwarding) return forward_append(std::move(call), leader->address);
   if (call.request.waits_for_reopening || !send_data_loss(call.responder))
     send_rejection(call.responder, make_not_leader_rejection());
 }
 
-void PartitionReplica::forward_append(AppendCall call, const Address& leader_address) {
-  STORYLOG_COVER("keeper.append_forwarded");
-  call.request.allows_forwarding = false;
-  call.request.accepts_dictionary = false;  // The leader cannot check the client's rights.
-  partition_.keeper.session.get_rpc_client().call(
-      leader_address, call.request, call.request.is_compressed ? call.compressed_records : call.records,
-      kForwardingTimeout,
-      [responder = std::move(call.responder)](const Result<AppendReply>& reply) { responder.send_result(reply); });
-}
-
-template <typename Request>
-bool PartitionReplica::try_forward_request(Request& request, const Responder<typename Request::Reply>& responder) {
-  const NodeEndpoint* leader = find_remote_leader();
-  if (leader == nullptr || !std::exchange(request.allows_forwarding, false)) return false;
-  STORYLOG_COVER("ids.request_forwarded");
-  partition_.keeper.session.get_rpc_client().call(
-      leader->address, request, kForwardingTimeout,
-      [responder](const Result<typename Request::Reply>& reply) { responder.send_result(reply); });
-  return true;
-}
-
 void PartitionReplica::handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder) {
-  if (try_forward_request(request, responder)) return;
   if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
   leadership_->id_owner.register_ids(std::move(request), std::move(responder));
 }
 
-void PartitionReplica::handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder) {
-  if (try_forward_request(request, responder)) return;
+void PartitionReplica::handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder) {
   if (!leadership_) return send_rejection(responder, make_not_leader_rejection());
   responder.send_reply(resolve_ids(partition_.state, request));
-}
-
-void PartitionReplica::handle_request(TransferShardRequest request, Responder<ControlReply> responder) {
-  if (!try_forward_request(request, responder)) handle_request<TransferShardRequest>(request, std::move(responder));
 }
 
 void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {
   reader_.read_shard(std::move(request), std::move(responder));
 }
 
-void PartitionReplica::handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder) {
+void PartitionReplica::handle_request(const ResolveNowRequest& request, Responder<ResolveNowReply> responder) {
   const auto find_record = [this](ShardId shard) {
     if (leadership_) return leadership_->proposer.find_shard(shard);
     const StoredShard* stored_shard = partition_.state.find_shard(shard);
@@ -202,8 +168,6 @@ void PartitionReplica::handle_request(ResolveNowRequest request, Responder<Resol
     return record == nullptr || responder.require_right(Right::kRead, record->story.path);
   };
   if (!is_permitted(request.shard) || !std::ranges::all_of(request.other_shards, is_permitted)) return;
-  // The leader cannot check the client's rights.
-  if (find_record(request.shard) != nullptr && try_forward_request(request, responder)) return;
   handle_request<ResolveNowRequest>(request, std::move(responder));
 }
 
@@ -214,7 +178,7 @@ void PartitionReplica::handle_claim_request(Request request, Responder<typename 
   if (shard != nullptr) {
     const std::string& path = shard->record.story.path;
     if (std::is_same_v<Request, ChangeClaimRequest> && !responder.require_right(Right::kWrite, path)) return;
-    if (!responder.require_right(Right::kRead, path) || try_forward_request(request, responder)) return;
+    if (!responder.require_right(Right::kRead, path)) return;
   }
   if (send_data_loss(responder)) return;
   if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
@@ -228,25 +192,6 @@ void PartitionReplica::handle_request(ChangeClaimRequest request, Responder<Chan
 
 void PartitionReplica::handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder) {
   handle_claim_request(std::move(request), std::move(responder));
-}
-
-void PartitionReplica::handle_request(ListUnpublishedShardsRequest request,
-                                      Responder<ListUnpublishedShardsReply> responder) {
-  if (!try_forward_request(request, responder))
-    handle_request<ListUnpublishedShardsRequest>(request, std::move(responder));
-}
-
-void PartitionReplica::handle_request(CreateShardRequest request, Responder<ControlReply> responder) {
-  if (!try_forward_request(request, responder)) handle_request<CreateShardRequest>(request, std::move(responder));
-}
-
-void PartitionReplica::handle_request(TrimStoriesRequest request, Responder<ControlReply> responder) {
-  if (!try_forward_request(request, responder)) handle_request<TrimStoriesRequest>(request, std::move(responder));
-}
-
-void PartitionReplica::handle_request(AnnounceSegmentLossRequest request, Responder<ControlReply> responder) {
-  if (!try_forward_request(request, responder))
-    handle_request<AnnounceSegmentLossRequest>(request, std::move(responder));
 }
 
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {

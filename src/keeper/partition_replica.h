@@ -32,16 +32,11 @@ class PartitionReplica final : public StateMachine {
   SharedDictionary find_dictionary(const AppendRequest& request) const;
   void handle_append(AppendCall call);
   void handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder);
-  void handle_request(ResolveIdsRequest request, const Responder<ResolveIdsReply>& responder);
+  void handle_request(const ResolveIdsRequest& request, const Responder<ResolveIdsReply>& responder);
   void handle_request(ReadShardRequest request, Responder<ReadShardReply> responder);
-  void handle_request(ResolveNowRequest request, Responder<ResolveNowReply> responder);
-  void handle_request(TransferShardRequest request, Responder<ControlReply> responder);
+  void handle_request(const ResolveNowRequest& request, Responder<ResolveNowReply> responder);
   void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
   void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
-  void handle_request(ListUnpublishedShardsRequest request, Responder<ListUnpublishedShardsReply> responder);
-  void handle_request(CreateShardRequest request, Responder<ControlReply> responder);
-  void handle_request(TrimStoriesRequest request, Responder<ControlReply> responder);
-  void handle_request(AnnounceSegmentLossRequest request, Responder<ControlReply> responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
 
@@ -76,6 +71,7 @@ class PartitionReplica final : public StateMachine {
   // Answers every waiting request, without calling the log, before the replica is removed.
   void abandon_requests();
 
+  const PartitionRoute& get_route() const { return route_watchers_.get_route(); }
   FeedIndex& get_feed_index() { return feed_index_; }
   size_t get_index_bytes() const { return partition_.state.get_index_bytes(); }
   const PartitionState& get_state() const { return partition_.state; }
@@ -97,7 +93,6 @@ class PartitionReplica final : public StateMachine {
     HandoffDriver handoffs;
   };
 
-  const PartitionRoute& get_route() const { return route_watchers_.get_route(); }
   // Returns why the log does not advance, if a keeper's lack of disk space or memory may be the cause.
   std::optional<std::string> find_stall_cause() const;
   Rejection make_not_leader_rejection() const;
@@ -108,11 +103,8 @@ class PartitionReplica final : public StateMachine {
   const NodeEndpoint* find_remote_leader() const;
   // Returns whether the caller's token may append to the shard, and answers the call if not.
   bool authorize_append(const AppendCall& call) const;
-  void forward_append(AppendCall call, const Address& leader_address);
   template <typename Request>
   void handle_claim_request(Request request, Responder<typename Request::Reply> responder);
-  template <typename Request>
-  bool try_forward_request(Request& request, const Responder<typename Request::Reply>& responder);
 
   PartitionContext partition_;
   RouteWatchers route_watchers_;

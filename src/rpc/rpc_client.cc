@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rpc/client_channel.h"
+#include "rpc/relay_messages.h"
 
 namespace storylog {
 
@@ -17,6 +18,16 @@ RpcClient::~RpcClient() = default;
 void RpcClient::call_encoded(const Address& address, MethodId method, ClusterVersion version, std::string_view body,
                              SharedBytes attachment, Duration timeout, Callback<EncodedMessage> callback) {
   get_channel(address).start_call(method, version, body, std::move(attachment), timeout, std::move(callback));
+}
+
+void RpcClient::call_encoded(const Destination& destination, MethodId method, ClusterVersion version,
+                             std::string_view body, SharedBytes attachment, Duration timeout,
+                             Callback<EncodedMessage> callback) {
+  if (destination.relay.empty())
+    return call_encoded(destination.target, method, version, body, std::move(attachment), timeout, std::move(callback));
+  const rpc::RelayRequest request{destination.target, method, std::string(body)};
+  call_encoded(destination.relay, rpc::RelayRequest::kMethod, version, serialization::encode_message(request),
+               std::move(attachment), timeout, std::move(callback));
 }
 
 void RpcClient::open_connection(const Address& address) { get_channel(address).schedule_connection(); }

@@ -15,7 +15,17 @@
 namespace storylog {
 namespace rpc {
 class ClientChannel;
-}
+class Relay;
+}  // namespace rpc
+
+// The node that executes a request, and the path to it. The errors of a relayed call mean what those of a direct one
+// do.
+struct Destination {
+  Address target;
+  Address relay;  // Empty for a direct call. Otherwise a keeper that shares a partition with `target`.
+
+  bool operator==(const Destination&) const = default;
+};
 
 // Sends requests over one connection per address, opened on demand. Requests on a connection arrive in order, at
 // most once; nothing is retried. Destruction is allowed inside a callback.
@@ -34,8 +44,9 @@ class RpcClient {
   // It is kIncompatibleVersion, and was not executed, if this client or the request is too old or too new for the
   // server. In a node, a request with content above Runtime::get_cluster_version is not sent. A request above
   // kMaxMessageBytes is not sent, and gets kInvalidArgument.
-  template <typename Request, typename Function>
-  void call(const Address& address, const Request& request, SharedBytes attachment, Duration timeout,
+  // `address` is an Address or a Destination.
+  template <typename Target, typename Request, typename Function>
+  void call(const Target& address, const Request& request, SharedBytes attachment, Duration timeout,
             Function callback) {
     using Reply = typename Request::Reply;
     call_encoded(address, Request::kMethod, get_required_version(request), serialization::encode_message(request),
@@ -49,8 +60,8 @@ class RpcClient {
                  });
   }
 
-  template <typename Request, typename Function>
-  void call(const Address& address, const Request& request, Duration timeout, Function callback) {
+  template <typename Target, typename Request, typename Function>
+  void call(const Target& address, const Request& request, Duration timeout, Function callback) {
     call(address, request, SharedBytes(), timeout, std::move(callback));
   }
 
@@ -71,6 +82,8 @@ class RpcClient {
   void exempt_addresses(std::vector<Address> addresses) { exempt_addresses_ = std::move(addresses); }
 
  private:
+  friend class rpc::Relay;
+
   template <typename Reply>
   static Result<Reply> decode_reply(const Result<EncodedMessage>& message) {
     if (!message) return message.error();
@@ -80,6 +93,8 @@ class RpcClient {
   }
 
   void call_encoded(const Address& address, MethodId method, ClusterVersion version, std::string_view body,
+                    SharedBytes attachment, Duration timeout, Callback<EncodedMessage> callback);
+  void call_encoded(const Destination& destination, MethodId method, ClusterVersion version, std::string_view body,
                     SharedBytes attachment, Duration timeout, Callback<EncodedMessage> callback);
   rpc::ClientChannel& get_channel(const Address& address);
   void schedule_idle_check();

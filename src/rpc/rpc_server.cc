@@ -40,13 +40,22 @@ size_t ReplyChannel::get_queued_bytes() const {
   return connection ? connection->get_queued_bytes() : 0;
 }
 
+uint64_t ReplyChannel::get_received_bytes() const {
+  const auto connection = connection_.lock();
+  return connection ? connection->get_received_bytes() : 0;
+}
+
 ClusterVersion ReplyChannel::get_permitted_version() const {
   const auto connection = connection_.lock();
-  return connection ? connection->get_permitted_version() : kBaseClusterVersion;
+  return connection ? std::min(connection->get_permitted_version(), max_reply_version_) : kBaseClusterVersion;
 }
 
 void ReplyChannel::raise_connection_priority() const {
   if (const auto connection = connection_.lock()) connection->raise_priority();
+}
+
+void ReplyChannel::set_close_handler(Task on_closed) const {
+  if (const auto connection = connection_.lock()) connection->set_close_observer(std::move(on_closed));
 }
 
 bool ReplyChannel::has_right(Right right, std::string_view path) const {
@@ -96,6 +105,12 @@ void RpcServer::accept_connection(std::unique_ptr<Connection> connection) {
   };
   connections_[connection_id] =
       std::make_shared<ServerConnection>(runtime_, std::move(connection), std::move(handlers));
+}
+
+void RpcServer::authorize_request(IncomingRequest&& request) {
+  if (request.channel.get_rights() == nullptr) return dispatch_request(std::move(request));
+  if (authorizer_) return authorizer_(std::move(request));
+  request.channel.send_error({ErrorCode::kUnauthenticated, "the node has no access control, and accepts no token"});
 }
 
 void RpcServer::dispatch_request(IncomingRequest&& request) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <memory>
 #include <string_view>
@@ -17,6 +18,9 @@
 namespace storylog {
 
 class ServerConnection;
+namespace rpc {
+class Relay;
+}
 
 // The requests of one method since a server started. Sizes exclude the frame headers.
 struct MethodStatistics {
@@ -39,11 +43,15 @@ class ReplyChannel {
   bool is_connected() const;
   // Returns the reply bytes that wait for this client to read them.
   size_t get_queued_bytes() const;
+  // Returns all bytes that the connection has received, including those of an incomplete request, or 0 once it is gone.
+  uint64_t get_received_bytes() const;
   // Returns the highest version of the content that a reply may have, which both the caller and the cluster permit.
   // A reply with newer content is replaced by kOutcomeUnknown.
   ClusterVersion get_permitted_version() const;
   // See Connection::raise_priority.
   void raise_connection_priority() const;
+  // Posts `on_closed` when the connection closes, unless the server is destroyed first. Replaces any earlier handler.
+  void set_close_handler(Task on_closed) const;
 
   // Returns null if the caller may do anything: it is a node, or the server has no access control.
   const TokenRights* get_rights() const { return rights_.get(); }
@@ -58,6 +66,7 @@ class ReplyChannel {
 
  private:
   friend class RpcServer;
+  friend class rpc::Relay;
 
   // Returns the connection to send a reply on, or null if none is to be sent.
   std::shared_ptr<ServerConnection> start_reply(size_t size_bytes) const;
@@ -65,6 +74,7 @@ class ReplyChannel {
   std::weak_ptr<ServerConnection> connection_;
   uint64_t call_id_ = 0;
   ClusterVersion frame_version_ = kBaseClusterVersion;
+  ClusterVersion max_reply_version_ = std::numeric_limits<ClusterVersion>::max();  // Lower for a relayed request.
   std::shared_ptr<const TokenRights> rights_;
   MethodStatistics* statistics_ = nullptr;  // Outlives the connection.
   MonotonicTime dispatch_time_;
@@ -105,6 +115,9 @@ class RpcServer {
   // that guard, which passes the permitted ones to dispatch_request. Sending a reply may destroy the guard.
   void set_guard_factory(std::function<RequestHandler()> create_guard) { create_guard_ = std::move(create_guard); }
   void dispatch_request(IncomingRequest&& request);
+  // Dispatches a request whose channel has no rights. Any other goes to the authorizer, or is refused if there is none.
+  void authorize_request(IncomingRequest&& request);
+  void set_authorizer(RequestHandler authorizer) { authorizer_ = std::move(authorizer); }
 
   // Omits the methods that have had no request.
   std::vector<MethodStatistics> list_statistics() const;
@@ -146,6 +159,7 @@ class RpcServer {
   Runtime& runtime_;
   std::map<MethodId, Method> methods_;
   std::function<RequestHandler()> create_guard_;
+  RequestHandler authorizer_;
   uint64_t last_connection_id_ = 0;
   std::map<uint64_t, std::shared_ptr<ServerConnection>> connections_;
   std::unique_ptr<Listener> listener_;

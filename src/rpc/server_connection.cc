@@ -48,6 +48,7 @@ void ServerConnection::send_error(rpc::FrameHeader header, const Error& error) {
 }
 
 void ServerConnection::handle_data(std::string_view bytes) {
+  received_bytes_ += bytes.size();
   const CallbackScope::Observer lifetime = scope_.create_observer();
   while (!bytes.empty() && !lifetime.expired() && is_open()) {
     Result<std::optional<rpc::Frame>> frame = decoder_.decode_frame(bytes);
@@ -114,6 +115,7 @@ void ServerConnection::reject_stream(const Error& error) {
 
 void ServerConnection::close_connection() {
   connection_.reset();
+  if (close_observer_) runtime_.post_task(std::move(close_observer_));
   std::exchange(handlers_.on_closed, {})();
 }
 

@@ -35,9 +35,12 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
     if (connection_) connection_->raise_priority();
   }
 
+  void set_close_observer(Task observer) { close_observer_ = std::move(observer); }
+
   MonotonicTime get_monotonic_time() const { return runtime_.get_monotonic_time(); }
   bool is_open() const { return connection_ && !close_timer_; }
   size_t get_queued_bytes() const { return connection_ ? connection_->get_queued_bytes() : 0; }
+  uint64_t get_received_bytes() const { return received_bytes_; }
 
   // Returns whether the peer has made a call, and is not a node.
   bool is_client() const { return last_call_id_ != rpc::kNoCallId && !expectation_.recovery; }
@@ -55,7 +58,9 @@ class ServerConnection : public std::enable_shared_from_this<ServerConnection> {
   Runtime& runtime_;
   std::unique_ptr<Connection> connection_;
   Handlers handlers_;
+  Task close_observer_;
   rpc::FrameDecoder decoder_;
+  uint64_t received_bytes_ = 0;
   uint64_t last_call_id_ = rpc::kNoCallId;
   rpc::ExpectClusterRequest expectation_;  // Its cluster is zero if the client accepts any.
   std::unique_ptr<Timer> close_timer_;     // Exists after a malformed frame.

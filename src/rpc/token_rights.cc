@@ -22,7 +22,9 @@ std::string_view get_right_name(Right right) {
 }
 
 TokenRights::TokenRights(const TokenDescription& token)
-    : label_(fmt::format("token {:?} (id {})", token.name, token.id)), is_revoked_(token.revoked_at.has_value()) {
+    : token_(token),
+      label_(fmt::format("token {:?} (id {})", token.name, token.id)),
+      is_revoked_(token.revoked_at.has_value()) {
   for (const Grant& grant : token.grants) {
     (grant.chronicle ? chronicle_masks_[*grant.chronicle] : cluster_mask_) |= get_right_bit(grant.right);
   }

@@ -24,11 +24,13 @@ class TokenRights {
   Result<void> check_right(Right right, std::optional<std::string_view> chronicle) const;
   Result<void> check_not_revoked() const;
 
+  const TokenDescription& get_token() const { return token_; }
   void mark_revoked() { is_revoked_ = true; }
 
  private:
   using RightMask = uint8_t;
 
+  TokenDescription token_;
   std::string label_;
   bool is_revoked_;
   RightMask cluster_mask_ = 0;

@@ -91,9 +91,8 @@ struct AppendRequest {
   // The writer's preceding unanswered request to this shard, or 0. If it is set, the request is processed only
   // directly after that one, so a rejection also rejects everything pipelined behind it.
   uint64_t previous_sequence = 0;
-  Timestamp deadline;              // No event of the request is stored once the partition clock has passed it.
-  Timestamp min_timestamp;         // Keeper stamps are above it.
-  bool allows_forwarding = false;  // A keeper that is not the leader relays the request to the leader.
+  Timestamp deadline;       // No event of the request is stored once the partition clock has passed it.
+  Timestamp min_timestamp;  // Keeper stamps are above it.
   // For the balancer, since back-pressure hides the offered rate: the events that the application submitted for
   // this shard since the writer's previous request to it, and those that still wait to be sent.
   uint32_t offered_event_count = 0;
@@ -121,8 +120,8 @@ struct AppendRequest {
   std::map<uint32_t, Timestamp> retry_horizons;
 
   STORYLOG_FIELDS((1, partition), (2, shard), (3, writer), (4, sequence), (5, previous_sequence), (6, deadline),
-                  (7, min_timestamp), (8, allows_forwarding), (9, offered_event_count), (10, backlog_event_count),
-                  (11, is_compressed), (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
+                  (7, min_timestamp), (9, offered_event_count), (10, backlog_event_count), (11, is_compressed),
+                  (12, ids_absent_through), (13, id_horizon), (15, id_owner), (18, waits_for_tick),
                   (30, dictionary_hash), (31, accepts_dictionary), (60, waits_for_reopening), (80, retry_horizons),
                   (100, stamp_bound))
 };

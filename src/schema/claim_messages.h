@@ -1,5 +1,5 @@
-// The requests by which a client changes and lists claims. Both go to the leader of the story's shard with hash 0, and
-// another keeper of its partition relays them if `allows_forwarding` is set. See docs/internals/claims.md.
+// The requests by which a client changes and lists claims. Both go to the leader of the story's shard with hash 0.
+// See docs/internals/claims.md.
 #pragma once
 
 #include <cstdint>
@@ -100,7 +100,7 @@ struct ChangeClaimReply {
                   (8, conflict_timestamp))
 };
 
-// One attempt of a call. All attempts are equal but for `partition`, `shard`, `epoch` and `allows_forwarding`. A call
+// One attempt of a call. All attempts are equal but for `partition`, `shard` and `epoch`. A call
 // may return a reply only if it has sent no attempt with a higher epoch or to a later shard. It needs the rights to
 // read and to write.
 struct ChangeClaimRequest {
@@ -109,10 +109,9 @@ struct ChangeClaimRequest {
 
   PartitionId partition;
   ShardId shard;
-  Epoch epoch;  // Of the partition's route. A leader of any other epoch rejects the attempt with kWrongKeeper.
-  bool allows_forwarding = false;
-  std::string nonce;        // Random text that identifies the call.
-  Timestamp deadline;       // The call changes nothing once the partition clock has passed it.
+  Epoch epoch;         // Of the partition's route. A leader of any other epoch rejects the attempt with kWrongKeeper.
+  std::string nonce;   // Random text that identifies the call.
+  Timestamp deadline;  // The call changes nothing once the partition clock has passed it.
   Timestamp min_timestamp;  // The stamps of its events are above it.
 
   ClaimAction action = ClaimAction::kTake;
@@ -140,9 +139,9 @@ struct ChangeClaimRequest {
   // A finish also stores its result, or an empty payload, as an event of this kind with the claim's run id.
   std::optional<std::string> result_kind;
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, epoch), (4, allows_forwarding), (5, nonce), (6, deadline),
-                  (7, min_timestamp), (8, action), (9, claim_id), (10, owner), (11, lease), (12, payload), (13, run_id),
-                  (14, unchanged_since), (15, unchanged_kinds), (16, unchanged_run_ids), (17, pool), (18, pool_limit),
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, epoch), (5, nonce), (6, deadline), (7, min_timestamp), (8, action),
+                  (9, claim_id), (10, owner), (11, lease), (12, payload), (13, run_id), (14, unchanged_since),
+                  (15, unchanged_kinds), (16, unchanged_run_ids), (17, pool), (18, pool_limit),
                   (19, may_have_former_claim), (20, generation), (21, taken_at), (22, requests_bound),
                   (23, result_kind))
 };
@@ -178,14 +177,12 @@ struct ListClaimsRequest {
 
   PartitionId partition;
   ShardId shard;
-  bool allows_forwarding = false;
   std::vector<std::string> claim_ids;  // At most kMaxListedClaimCount. If empty, every claim matches.
   std::vector<ClaimState> states;      // If empty, every state matches.
   std::string start_after;             // Only higher ids match.
   uint32_t max_count = 0;              // kMaxListedClaimCount if it is zero or higher.
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, allows_forwarding), (4, claim_ids), (5, states), (6, start_after),
-                  (7, max_count))
+  STORYLOG_FIELDS((1, partition), (2, shard), (4, claim_ids), (5, states), (6, start_after), (7, max_count))
 };
 
 }  // namespace storylog

@@ -38,9 +38,8 @@ struct CreateShardRequest {
   // rejected with kUnavailable, so that it cannot revive a removed shard.
   Timestamp deadline = Timestamp::max();
   Duration min_retention = Duration::max();  // The story's retention, if it has one.
-  bool allows_forwarding = false;            // Set by Session::call_leader.
 
-  STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, min_retention), (5, allows_forwarding))
+  STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, min_retention))
 };
 
 enum class ShardState : uint8_t {
@@ -76,10 +75,8 @@ struct DescribeShardReply {
   std::optional<Rejection> rejection;
   ShardDescription description;  // Committed state.
   EventTotals totals;            // Of the shard's untrimmed events at or above `counted_from`.
-  // The shortest retention that the story has had, or Duration::max() for none. Absent if it is unknown.
-  std::optional<Duration> min_retention;
 
-  STORYLOG_FIELDS((1, rejection), (2, description), (3, totals), (4, min_retention))
+  STORYLOG_FIELDS((1, rejection), (2, description), (3, totals))
 };
 
 struct DescribeShardRequest {
@@ -148,10 +145,9 @@ struct ListUnpublishedShardsRequest {
   using Reply = ListUnpublishedShardsReply;
 
   PartitionId partition;
-  ShardId start_after;             // The last shard of the previous page.
-  bool allows_forwarding = false;  // Set by Session::call_leader.
+  ShardId start_after;  // The last shard of the previous page.
 
-  STORYLOG_FIELDS((1, partition), (2, start_after), (3, allows_forwarding))
+  STORYLOG_FIELDS((1, partition), (2, start_after))
 };
 
 struct StoryWatermark {
@@ -173,9 +169,8 @@ struct TrimStoriesRequest {
 
   PartitionId partition;
   std::vector<StoryWatermark> watermarks;
-  bool allows_forwarding = false;  // Set by Session::call_leader.
 
-  STORYLOG_FIELDS((1, partition), (2, watermarks), (3, allows_forwarding))
+  STORYLOG_FIELDS((1, partition), (2, watermarks))
 };
 
 // Lets an open shard store new claims again, although the story's lost ranges so far may have held their ids.
@@ -201,9 +196,8 @@ struct AnnounceSegmentLossRequest {
   PartitionId partition;
   ShardId shard;
   Timestamp loss_time;
-  bool allows_forwarding = false;  // Set by Session::call_leader.
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, loss_time), (4, allows_forwarding))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, loss_time))
 };
 
 // Tells an open shard that its story is about to get this retention.

@@ -53,10 +53,9 @@ struct TransferShardRequest {
   std::string ids;                              // Encoded by append_id_entry.
   std::optional<ShardInheritance> inheritance;  // Set in the last request.
   std::vector<std::string> registrations;       // Encoded by encode_registration.
-  bool allows_forwarding = false;               // Set by Session::call_leader.
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, is_first), (5, skipped_ids_through), (6, ids),
-                  (7, inheritance), (8, registrations), (9, allows_forwarding))
+                  (7, inheritance), (8, registrations))
 };
 
 struct RestoreShardReply {

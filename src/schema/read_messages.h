@@ -104,9 +104,8 @@ struct ResolveNowRequest {
   PartitionId partition;
   ShardId shard;
   std::vector<ShardId> other_shards;  // A reply without a rejection is for them too.
-  bool allows_forwarding = false;
 
-  STORYLOG_FIELDS((1, partition), (2, shard), (3, other_shards), (4, allows_forwarding))
+  STORYLOG_FIELDS((1, partition), (2, shard), (3, other_shards))
 };
 
 }  // namespace storylog

@@ -50,11 +50,10 @@ struct RegisterIdsRequest {
   std::string fingerprints;   // An array of IdFingerprint.
   // The number of ids of each append, if the owner may defer appends. Otherwise it is empty.
   std::vector<uint32_t> id_counts;
-  bool waits_for_tick = false;     // The owner logs the registration at its next slot.
-  bool allows_forwarding = false;  // Set by Session::call_leader.
+  bool waits_for_tick = false;  // The owner logs the registration at its next slot.
 
   STORYLOG_FIELDS((1, story), (2, owner), (3, shard), (4, range), (5, trim_point), (6, expired_through),
-                  (7, fingerprints), (8, id_counts), (9, waits_for_tick), (10, allows_forwarding))
+                  (7, fingerprints), (8, id_counts), (9, waits_for_tick))
 };
 
 struct ResolveIdsReply {
@@ -78,10 +77,9 @@ struct ResolveIdsRequest {
   using Reply = ResolveIdsReply;
 
   ShardReference shard;
-  std::string fingerprints;        // An array of IdFingerprint.
-  bool allows_forwarding = false;  // Set by Session::call_leader.
+  std::string fingerprints;  // An array of IdFingerprint.
 
-  STORYLOG_FIELDS((1, shard), (2, fingerprints), (3, allows_forwarding))
+  STORYLOG_FIELDS((1, shard), (2, fingerprints))
 };
 
 }  // namespace storylog

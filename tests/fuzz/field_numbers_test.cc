@@ -23,6 +23,7 @@
 #include "recovery/backup/backup_manifest.h"
 #include "recovery/recovery_records.h"
 #include "replication/failover/epoch_file.h"
+#include "rpc/relay_messages.h"
 #include "storage/segment/segment_file.h"
 #include "storage/segment/segment_index.h"
 
@@ -33,10 +34,10 @@ using serialization::kIsInstance;
 
 // The structs that no struct of src/schema contains.
 using OtherTypes =
-    boost::mp11::mp_list<ReadPosition, CursorExtension, SavedTimeRecord, BalancerLease, ArchiveRecord, EmptyTailList,
-                         FileSummary, ArchiveScrubState, ClusterRecord, MirrorObject, NodeReport, ReportHeader,
-                         LostNodes, RecoverySeal, RecoveryProgress, RecordedEpochs, SegmentFileTable, SegmentIndex,
-                         BackupManifest, BackupIndex, DeletionIntent>;
+    boost::mp11::mp_list<rpc::RelayRequest, rpc::RelayedRequest, ReadPosition, CursorExtension, SavedTimeRecord,
+                         BalancerLease, ArchiveRecord, EmptyTailList, FileSummary, ArchiveScrubState, ClusterRecord,
+                         MirrorObject, NodeReport, ReportHeader, LostNodes, RecoverySeal, RecoveryProgress,
+                         RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent>;
 
 // Has one line for each struct: its name, its method, its fields, and the encoding of a value that follows from the
 // field numbers. A nested struct is empty in that value, since it has its own line.

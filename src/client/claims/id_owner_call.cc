@@ -64,12 +64,10 @@ void IdOwnerCall::call_shard(const ShardReference& shard) {
   superseded_count_ += std::exchange(unanswered_count_, 0);
   target_ = {shard};
   ErasedRequest request;
-  request.is_forwardable = true;
   request.send_attempt = [this, &runtime = session_.get_runtime(), observer = shard_scope_.create_observer()](
-                             const Address& address, Duration, bool is_forwarded,
-                             const ErasedRequest::AttemptHandler& handler) {
+                             const Destination& destination, Duration, const ErasedRequest::AttemptHandler& handler) {
     if (observer.expired()) return runtime.post_task([handler] { end_leader_call(handler); });
-    send_attempt(address, is_forwarded, handler);
+    send_attempt(destination, handler);
   };
   request.report_error = shard_scope_.bind([this](const Error& error) { handle_timeout(error); });
   start_leader_call(session_, shard.partition, std::move(request),
@@ -78,15 +76,14 @@ void IdOwnerCall::call_shard(const ShardReference& shard) {
   timer_->start(kLayoutRefreshInterval, [this] { refresh_layout(); });
 }
 
-void IdOwnerCall::send_attempt(const Address& address, bool is_forwarded,
-                               const ErasedRequest::AttemptHandler& on_failure) {
+void IdOwnerCall::send_attempt(const Destination& destination, const ErasedRequest::AttemptHandler& on_failure) {
   const Epoch epoch = session_.find_route(target_.shard.partition)->epoch;
   if (std::exchange(target_.epoch, epoch) != epoch) {
     superseded_count_ += std::exchange(unanswered_count_, 0);
     ++leader_count_;
   }
   ++unanswered_count_;
-  send_attempt_(target_, address, session_.get_time_until(deadline_) + kOutcomeGracePeriod, is_forwarded,
+  send_attempt_(target_, destination, session_.get_time_until(deadline_) + kOutcomeGracePeriod,
                 [this, observer = scope_.create_observer(), target = target_, on_failure](
                     const Result<const Rejection*>& result, const Task& complete) {
                   observer.expired() ? end_leader_call(on_failure)

@@ -33,13 +33,12 @@ class IdOwnerCall {
     const auto shared_callback = std::make_shared<Callback<Reply>>(std::move(callback));
     report_error_ = [shared_callback](Error error) { (*shared_callback)(std::move(error)); };
     send_attempt_ = [&rpc_client = session_.get_rpc_client(), shared_callback, make_request = std::move(make_request)](
-                        const Target& target, const Address& address, Duration timeout, bool is_forwarded,
+                        const Target& target, const Destination& destination, Duration timeout,
                         ErasedRequest::AttemptHandler handler) {
       Request request = make_request(target);
       request.partition = target.shard.partition;
       request.shard = target.shard.id;
-      request.allows_forwarding = is_forwarded;
-      ErasedRequest::send_request(rpc_client, address, request, timeout, shared_callback, std::move(handler));
+      ErasedRequest::send_request(rpc_client, destination, request, timeout, shared_callback, std::move(handler));
     };
     resolve_story();
   }
@@ -59,7 +58,7 @@ class IdOwnerCall {
   void check_missing_story();
   void adopt_layout(const StoryLayout& layout);
   void call_shard(const ShardReference& shard);
-  void send_attempt(const Address& address, bool is_forwarded, const ErasedRequest::AttemptHandler& on_failure);
+  void send_attempt(const Destination& destination, const ErasedRequest::AttemptHandler& on_failure);
   void handle_attempt(const Target& target, const Result<const Rejection*>& result, const Task& complete,
                       const ErasedRequest::AttemptHandler& on_failure);
   void handle_shard_end(const ShardEnd& end);
@@ -73,7 +72,7 @@ class IdOwnerCall {
   const std::string story_path_;
   const bool creates_story_;
   const MonotonicTime deadline_;
-  std::function<void(const Target&, const Address&, Duration, bool, ErasedRequest::AttemptHandler)> send_attempt_;
+  std::function<void(const Target&, const Destination&, Duration, ErasedRequest::AttemptHandler)> send_attempt_;
   std::function<void(Error)> report_error_;
   StoryLayout layout_;
   Target target_;

@@ -5,7 +5,7 @@
 namespace storylog::client {
 namespace {
 
-// Longer than a failover takes, so that forwarding is used only for a leader that its followers can reach.
+// Longer than a failover takes, so that a relay is used only for a leader that its followers can reach.
 constexpr Duration kProbeTimeout = 400ms;
 constexpr Duration kMaxRecordedLatency = 500ms;
 // Spares short-lived writers the standby connections. As much again is random, to spread the handshakes.
@@ -27,7 +27,8 @@ bool AppendTarget::refresh_target() {
     schedule_standby_connections();
   }
   keeper_ = health_.select_node(route->keepers, session_.get_runtime().get_monotonic_time());
-  is_forwarding_ = keeper_ != route->keepers.front();
+  const NodeEndpoint& leader = route->keepers.front();
+  destination_ = {leader.address, keeper_ != leader ? keeper_.address : Address()};
   should_reselect_ = false;
   stall_scope_.cancel_callbacks();
   return true;
@@ -45,7 +46,7 @@ void AppendTarget::report_reply(Duration latency) {
   record_latency(latency);
   stall_scope_.cancel_callbacks();
   if (standby_time_ && session_.get_runtime().get_monotonic_time() >= *standby_time_) open_standby_connections();
-  if (!is_forwarding()) return;
+  if (!is_relaying()) return;
   const NodeEndpoint& leader = session_.find_route(partition_)->keepers.front();
   probe_keeper(leader.address, [this, leader_name = leader.name](bool is_reachable) {
     if (!is_reachable) {
@@ -53,7 +54,7 @@ void AppendTarget::report_reply(Duration latency) {
       return watch_route();
     }
     health_ = {};
-    should_reselect_ = is_forwarding_;
+    should_reselect_ = is_relaying();
   });
 }
 

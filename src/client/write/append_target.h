@@ -8,7 +8,7 @@
 namespace storylog::client {
 
 // Selects the keeper that receives a partition's appends: its leader or, while this client cannot reach the leader,
-// another keeper, which forwards them. The selection changes only in refresh_target.
+// another keeper, which relays them. The selection changes only in refresh_target.
 class AppendTarget {
  public:
   // `on_obsolete` runs when requests to the current target should be resent without waiting for their replies.
@@ -16,8 +16,7 @@ class AppendTarget {
 
   // Adopts the newest route and reachability. Returns false if no route is known.
   bool refresh_target();
-  const Address& get_address() const { return keeper_.address; }
-  bool is_forwarding() const { return is_forwarding_; }
+  const Destination& get_destination() const { return destination_; }
   // Returns whether refresh_target would change the selection.
   bool is_outdated() const;
 
@@ -30,6 +29,7 @@ class AppendTarget {
   void report_stall(Duration silence);
 
  private:
+  bool is_relaying() const { return !destination_.relay.empty(); }
   void record_latency(Duration latency);
   Duration get_max_expected_latency() const;
   void schedule_standby_connections();
@@ -42,7 +42,7 @@ class AppendTarget {
   NodeEndpoint keeper_;
   Epoch epoch_;
   NodeHealth health_;  // Of the keepers of `epoch_`. Without a suspicion, it selects the leader.
-  bool is_forwarding_ = false;
+  Destination destination_;
   bool should_reselect_ = true;
   Duration smoothed_latency_{};
   bool is_watching_route_ = false;

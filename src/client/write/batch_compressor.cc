@@ -52,7 +52,7 @@ SharedBytes BatchCompressor::encode_batch(AppendBatch& batch, AppendRequest& req
   const bool is_first_attempt = batch.sent_records.empty();
   const SharedBytes& records = is_first_attempt ? batch.seal_records() : batch.sent_records;
   if (can_use_dictionary(records.size())) {
-    if (now >= dictionary_expiry_ || request.allows_forwarding) discard_dictionary();
+    if (now >= dictionary_expiry_) discard_dictionary();
     batch.compressed_records = compress_records(records, dictionary_.get());
     if (dictionary_) request.dictionary_hash = dictionary_->get_hash();
     bytes_since_query_ += records.size();

@@ -195,7 +195,6 @@ void ShardSender::send_batch(AppendBatch& batch, Timestamp min_timestamp, Monoto
   AppendRequest request = owner_.create_request(shard_, batch.delivery.deadline.cluster_time);
   request.previous_sequence = in_flight_count_ > 0 ? last_sequence_ : 0;
   request.min_timestamp = min_timestamp;
-  request.allows_forwarding = target_.is_forwarding();
   request.waits_for_tick = waits_for_tick(batch);
   if (request.waits_for_tick) batch.tick_time = last_tick_time_ = get_tick_time(batch);
   tick_timer_->cancel();
@@ -220,7 +219,7 @@ void ShardSender::send_batch(AppendBatch& batch, Timestamp min_timestamp, Monoto
   // The batch expires before the call times out, so slowness alone never causes a retry.
   const Duration timeout = session_.get_time_until(batch.delivery.deadline.local_time) + 2 * kOutcomeGracePeriod;
   session_.get_rpc_client().call(
-      target_.get_address(), request, attachment, timeout,
+      target_.get_destination(), request, attachment, timeout,
       scope_.bind([this, attempt](const Result<AppendReply>& reply) { handle_reply(attempt, reply); }));
 }
 
@@ -414,7 +413,7 @@ void ShardSender::expire_batches(MonotonicTime now) {
 Error ShardSender::make_timeout_error() const {
   const Error cause = (last_error_ ? last_error_ : owner_.get_wait_cause())
                           .value_or(make_error(ErrorCode::kUnavailable, "no reply from keeper {} before the deadline",
-                                               target_.get_address()));
+                                               target_.get_destination().target));
   return make_error(cause.code, "the append timed out: {}", cause.message);
 }
 

@@ -104,7 +104,6 @@ Result<DescribeShardReply> ShardCommands::execute_request(const DescribeShardReq
   const ShardRecord* record = proposer_.find_shard(request.shard);
   if (record == nullptr) return DescribeShardReply{make_not_open_rejection(request.shard)};
   DescribeShardReply reply{.description = describe_shard(*record)};
-  if (record->state != ShardState::kImporting) reply.min_retention = record->min_retention;
   if (const StoredShard* shard = partition_.state.find_shard(request.shard); shard != nullptr && request.counted_from)
     reply.totals = shard->index.count_events_from(std::max(*request.counted_from, record->trimmed_through));
   return reply;

@@ -19,9 +19,11 @@ NODE_ONLY_METHODS = [
     150,
     151,
     152,
+    182,
     9999,
 ]
 APPEND, READ_SHARD, RESOLVE_NOW, FOLLOW, DESCRIBE_SHARD, GET_SHARDS = 40, 41, 42, 44, 51, 69
+RELAY, END_SHARD = 181, 54
 RESOLVE_STORY, GET_STORY, READ_TIER, GET_WATERMARKS = 80, 81, 120, 121
 
 # The right that each command needs.
@@ -66,8 +68,13 @@ def list_members(cluster, path):
 
 
 def encode_append(partition, shard):
-    writer, sequence, allows_forwarding = 1, 1, 1
-    return encode_message(partition, shard, writer, sequence, 0, 0, 0, allows_forwarding)
+    writer, sequence = 1, 1
+    return encode_message(partition, shard, writer, sequence)
+
+
+def call_through_relay(cluster, token, relay, target, method, request):
+    address = cluster.get_node(target)["address"]
+    return cluster.call_method(token, relay, RELAY, encode_message(address.encode(), method, request))
 
 
 @pytest.mark.parametrize("scope", ["chronicle", "other_chronicle", "cluster"])
@@ -181,7 +188,27 @@ def test_subscription_needs_the_read_right(secure_cluster, chronicle):
         assert (released_field in decode_message(decode_message(reply)[1])) == (right == "write")
 
 
-def test_follower_checks_an_append_before_forwarding_it(secure_cluster, chronicle):
+def test_relay_lends_no_rights(secure_cluster, chronicle):
+    path = f"{chronicle}/story"
+    leader, relay, _ = list_members(secure_cluster, path)
+    _, partition, shard = resolve_story(secure_cluster, path)
+    token = secure_cluster.create_token(f"--read={chronicle}")["token"]
+    other_token = secure_cluster.create_token(f"--read={chronicle}-own")["token"]
+
+    def get_code(token, method, request, target=leader):
+        return call_through_relay(secure_cluster, token, relay, target, method, request)[0]
+
+    request = encode_message(partition, shard)
+    assert get_code(token, DESCRIBE_SHARD, request) is None
+    wait_until(lambda: get_code(other_token, DESCRIBE_SHARD, request) == PERMISSION_DENIED)
+    wait_until(lambda: get_code(token, APPEND, encode_append(partition, shard)) == PERMISSION_DENIED)
+    assert get_code(secure_cluster.admin_token, END_SHARD, request) == PERMISSION_DENIED
+    assert get_code(None, DESCRIBE_SHARD, request) == UNAUTHENTICATED
+    assert b"cannot be relayed" in call_through_relay(secure_cluster, token, relay, leader, RELAY, b"")[1]
+    assert b"shares no partition" in call_through_relay(secure_cluster, token, relay, "merger-0", APPEND, b"")[1]
+
+
+def test_every_member_checks_the_rights_of_an_append(secure_cluster, chronicle):
     path = f"{chronicle}/story"
     token = secure_cluster.create_token("--cluster-read")["token"]
     request = encode_append(*resolve_story(secure_cluster, path)[1:])

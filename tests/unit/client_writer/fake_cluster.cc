@@ -6,6 +6,8 @@
 
 #include "core/compressed_batch.h"
 
+#include "rpc/relay.h"
+
 namespace storylog {
 namespace {
 
@@ -87,6 +89,10 @@ void FakeCluster::start_keeper(size_t keeper_index) {
   keepers.push_back(&process);
   schedulers_.push_back(&process.emplace<client::TaskScheduler>(process));
   RpcServer& server = start_server(process);
+  process.emplace<rpc::Relay>(server, process.emplace<RpcClient>(process), [this](const Address& /*target*/) {
+    ++relayed_count;
+    return true;
+  });
   server.register_handler<AppendRequest>([this, keeper_index](const AppendRequest& request, const SharedBytes& records,
                                                               const Responder<AppendReply>& responder) {
     handle_append(keeper_index, request,
@@ -100,15 +106,14 @@ void FakeCluster::start_keeper(size_t keeper_index) {
         route_polls_.emplace_back(keeper_index, reply);
       });
   server.register_handler<ResolveNowRequest>(
-      [this](const ResolveNowRequest& request, const Responder<ResolveNowReply>& responder) {
-        if (request.allows_forwarding) return;  // The other keepers cannot reach the leader either.
+      [this](const ResolveNowRequest& /*request*/, const Responder<ResolveNowReply>& responder) {
         responder.send_reply({.now = get_cluster_time(), .cluster_time = get_cluster_time()});
       });
 }
 
 void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& request, const SharedBytes& records,
                                 const Responder<AppendReply>& responder) {
-  if (keeper_index != leader_index_ && !(request.allows_forwarding && keepers[leader_index_]->is_alive())) {
+  if (keeper_index != leader_index_) {
     return responder.send_reply(
         {Rejection{RejectionReason::kWrongKeeper, "no leader", {}, get_route(request.partition)}});
   }

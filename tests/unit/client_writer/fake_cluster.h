@@ -44,6 +44,7 @@ struct FakeCluster {
   std::vector<ShardDescriptor> open_shards;
   std::map<ShardId, ShardEnd> ended_shards;
   std::vector<StoredEvent> events;
+  int relayed_count = 0;
   std::vector<AppendRequest> requests;  // Every append request that reached the leader.
   size_t resolve_count = 0;
 

@@ -493,18 +493,19 @@ TEST_F(StoryWriterTest, SendsOnlyAppendsToALeaderThatStaysSlow) {
   EXPECT_EQ(count_requests_of_appends(20), 20);
 }
 
-TEST_F(StoryWriterTest, ForwardsOnlyWhileTheLeaderIsUnreachable) {
+TEST_F(StoryWriterTest, UsesARelayOnlyWhileTheLeaderIsUnreachable) {
   open_story();
   simulator.get_network().cut_link("client", "keeper-0");
   append_in_separate_requests(5);
   EXPECT_LT(wait_for_results(), 500ms);
-  EXPECT_TRUE(requests.back().allows_forwarding);
+  EXPECT_GT(relayed_count, 0);
   simulator.get_network().heal_all();
   for (int index = 0; index < 3; ++index) {
     simulator.run_for(1s);
+    relayed_count = 0;
     open_story();
   }
-  EXPECT_FALSE(requests.back().allows_forwarding);
+  EXPECT_EQ(relayed_count, 0);
   expect_stored_once_in_run_order();
 }
 

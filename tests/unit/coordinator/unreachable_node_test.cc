@@ -34,24 +34,15 @@ class CutOffLeaderTest : public ClusterFixture {
   }
 };
 
-TEST_F(CutOffLeaderTest, KnownIssueReshardSucceeds) {
-  const ReshardStoryRequest request{kStory, 2};
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call_coordinator(request), Succeeds()), "request to a coordinator failed");
-  simulator_.get_network().heal_all();
-  EXPECT_THAT(call_coordinator(request), Succeeds());
+TEST_F(CutOffLeaderTest, ReshardSucceeds) { EXPECT_THAT(call_coordinator(ReshardStoryRequest{kStory, 2}), Succeeds()); }
+
+TEST_F(CutOffLeaderTest, RetentionChangeSucceeds) {
+  EXPECT_THAT(call_coordinator(SetRetentionRequest{kStory, 1h}), Succeeds());
 }
 
-TEST_F(CutOffLeaderTest, KnownIssueRetentionChangeSucceeds) {
-  const SetRetentionRequest request{kStory, 1h};
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(call_coordinator(request), Succeeds()), "request to a coordinator failed");
-  simulator_.get_network().heal_all();
-  EXPECT_THAT(call_coordinator(request), Succeeds());
-}
-
-TEST_F(CutOffLeaderTest, KnownIssueDeletionSucceeds) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(delete_story(kStory), Succeeds()), "delete_story");
-  simulator_.get_network().heal_all();
-  EXPECT_TRUE(wait_until([&] { return read_story_record(kStory).state == StoryState::kDeleted; }));
+TEST_F(CutOffLeaderTest, DeletionSucceeds) {
+  EXPECT_THAT(delete_story(kStory), Succeeds());
+  EXPECT_EQ(read_story_record(kStory).state, StoryState::kDeleted);
 }
 
 class PausedMergerTest : public ClusterFixture {

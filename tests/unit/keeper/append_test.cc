@@ -124,13 +124,12 @@ TEST_F(KeeperAppendTest, StampsNoEventBelowTheShardFloor) {
   EXPECT_GE(append_events({{"a"}}, create_story(2)).at(0).second, story_.created_at);
 }
 
-TEST_F(KeeperAppendTest, FollowerNamesTheLeaderOrForwardsOnRequest) {
+TEST_F(KeeperAppendTest, FollowerNamesTheLeader) {
   AppendRequest request = make_append_request();
   const Result<AppendReply> reply = wait_for_reply(send_request(1, request, encode_events({{"a"}})));
   ASSERT_THAT(reply, IsRejected(RejectionReason::kWrongKeeper));
   EXPECT_EQ(reply->rejection->route.value().keepers.at(0).name, "keeper-0");
-  request.allows_forwarding = true;
-  EXPECT_THAT(wait_for_reply(send_request(1, request, encode_events({{"b"}}))), IsAccepted());
+  EXPECT_THAT(wait_for_reply(send_request(0, request, encode_events({{"b"}}))), IsAccepted());
   EXPECT_THAT(read_final_ids(), ElementsAre("b"));
 }
 
