@@ -73,7 +73,7 @@ def encode_append(partition, shard):
 
 
 def call_through_relay(cluster, token, relay, target, method, request):
-    address = cluster.get_node(target)["address"]
+    address = cluster.addresses[target]
     return cluster.call_method(token, relay, RELAY, encode_message(address.encode(), method, request))
 
 

@@ -284,6 +284,7 @@ TEST_F(IdFloorTest, DefaultStartMovesToTheFloorIfTheLayoutIsOutdated) {
   set_retention(2s);
   store_event("later", "later");
   reuse_id();
+  cut_keepers_from_metadata();
   reader_.emplace(session, std::vector<std::string>{kStoryPath}, ReplayOptions{});
   ASSERT_TRUE(read_events());
   EXPECT_THAT(payloads_, ElementsAre("later", "second"));

@@ -298,6 +298,7 @@ TEST_F(SkippedStory, AReplayWithAnOutdatedLayoutDoesNotReturnAnIdTwice) {
   }));
   append_event(kStoryPath, "second");
   simulator_.get_network().cut_link("client", "coordinator-0");
+  cut_keepers_from_metadata();
   for (const std::string source : {"project", kStoryPath}) {
     session_->invalidate_story(kStoryPath);
     session_->cache_layout(kStoryPath, layout_);

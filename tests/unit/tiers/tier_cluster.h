@@ -36,6 +36,14 @@ class TierCluster : public testing::Test {
 
   CatalogRecord get_catalog_record();
   // Returns once the events are published and the keepers have trimmed them.
+  // The keepers can then confirm no cached layout.
+  void cut_keepers_from_metadata() {
+    for (const Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kKeeper) continue;
+      simulator_.get_network().cut_link(host.get_name(), SimulatedMetadata::kMachineName);
+      simulator_.get_network().cut_link(host.get_name(), "coordinator-0");
+    }
+  }
   void wait_until_merged();
   // Returns once the events are in the archive and the mergers have removed their files.
   void wait_until_archived();
