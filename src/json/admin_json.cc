@@ -97,6 +97,7 @@ json::object convert_to_json(const StoryProgress& story) {
 json::object convert_to_json(const ClusterStatus& status) {
   return {{"ready", status.is_ready},
           {"healthy", status.is_healthy()},
+          {"tolerated_failure", status.tolerated_failure},
           {"balancer", status.balancer.empty() ? json::value() : json::value(status.balancer)},
           {"keepers", convert_to_json(status.keepers)},
           {"mergers", convert_to_json(status.mergers)},

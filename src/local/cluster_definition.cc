@@ -25,6 +25,8 @@ ClusterDefinition decode_definition(const json::value& document) {
   ClusterDefinition definition;
   definition.settings = json::value_to<decltype(definition.settings)>(document.at("settings"));
   definition.is_secure = document.at("secure").as_bool();
+  if (const json::value* zone_count = document.as_object().if_contains("zone_count"))
+    definition.zone_count = zone_count->to_number<uint64_t>();
   for (const json::value& node : document.at("nodes").as_array()) {
     definition.nodes.push_back({json::value_to<std::string>(node.at("name")),
                                 json::value_to<std::string>(node.at("role")), node.at("port").to_number<uint16_t>()});
@@ -36,6 +38,12 @@ ClusterDefinition decode_definition(const json::value& document) {
 }
 
 }  // namespace
+
+std::string ClusterDefinition::get_zone(const LocalNode& node) const {
+  if (zone_count == 0) return {};
+  const auto is_earlier = [&](const LocalNode& other) { return other.role == node.role && other.port < node.port; };
+  return fmt::format("zone-{}", std::ranges::count_if(nodes, is_earlier) % zone_count);
+}
 
 std::vector<LocalNode> ClusterDefinition::list_nodes(std::string_view role) const {
   std::vector<LocalNode> matches = nodes;
@@ -123,6 +131,7 @@ Result<void> write_cluster_definition(const std::string& path, const ClusterDefi
   const json::object document{{"format_version", kFormatVersion},
                               {"nodes", nodes},
                               {"secure", definition.is_secure},
+{"zone_count", definition.zone_count},
                               {"settings", json::value_from(definition.settings)}};
   LinuxFileSystem file_system;
   return write_file_atomically(file_system, path, json::serialize(document) + '\n');

@@ -30,7 +30,10 @@ struct ClusterDefinition {
   std::vector<LocalNode> nodes;  // In port order. The first is a coordinator.
   std::map<std::string, std::string> settings;
   bool is_secure = false;  // Whether the nodes require TLS and tokens. etcd always requires TLS.
+  uint64_t zone_count = 0;  // The nodes of each role take the zones in turn. Zero for no zones.
 
+  // Returns an empty string without zones.
+  std::string get_zone(const LocalNode& node) const;
   std::vector<LocalNode> list_nodes(std::string_view role) const;
   // Returns the comma-separated addresses of the nodes with `role`.
   std::string join_addresses(std::string_view role) const;

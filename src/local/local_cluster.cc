@@ -12,6 +12,7 @@
 #include "local/node_commands.h"
 #include "local/readiness.h"
 #include "node/data_directory.h"
+#include "metadata/placement.h"
 #include "runtime/linux/linux_file_system.h"
 #include "server/recovery_command.h"
 
@@ -42,6 +43,26 @@ Result<FileDescriptor> acquire_lock(const std::string& path, int open_flags, int
   FileDescriptor descriptor(::open(path.c_str(), O_RDONLY | O_CLOEXEC | open_flags, kPermissions));
   if (!descriptor || ::flock(descriptor.get(), lock_mode) != 0) return make_errno_error("lock", path);
   return descriptor;
+}
+
+// Gives every role of a new cluster a node in each zone, and etcd three members, unless `options` has its count.
+Result<StartOptions> apply_zone_count(ClusterDefinition& definition, StartOptions options) {
+  if (!options.zone_count || options.zone_count == definition.zone_count) return options;
+  if (!definition.nodes.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot change the zone count of an existing cluster from {} to {}",
+                      definition.zone_count, *options.zone_count);
+  }
+  if (*options.zone_count > kMaxNodesPerRole) {
+    return make_error(ErrorCode::kInvalidArgument, "the zone count is {}, expected at most {}", *options.zone_count,
+                      kMaxNodesPerRole);
+  }
+  definition.zone_count = *options.zone_count;
+  if (definition.zone_count >= kMinZoneCount) options.etcd_member_count = options.etcd_member_count.value_or(3);
+  for (const auto& [role, requested_count, minimum_count, default_count] : kRoles) {
+    if (role != kEtcdRole && !(options.*requested_count))
+      options.*requested_count = std::max(default_count, definition.zone_count);
+  }
+  return options;
 }
 
 // Returns the number of ports that a new cluster needs.
@@ -114,7 +135,11 @@ Result<void> LocalCluster::start_nodes(const StartOptions& options) const {
   }
   if (auto result = definition->update_settings(options.assignments); !result) return result;
   if (auto result = definition->validate_settings(); !result) return result;
-  const Result<PortReservation> reservation = add_nodes(*definition, options);
+  const Result<StartOptions> node_options = apply_zone_count(*definition, options);
+  if (!node_options) return node_options.error();
+  if (definition->zone_count > 0 && definition->settings.contains("node.zone"))
+    return Error{ErrorCode::kInvalidArgument, "a local cluster with --zones chooses the setting node.zone itself"};
+  const Result<PortReservation> reservation = add_nodes(*definition, *node_options);
   if (!reservation) return reservation.error();
   if (auto result = definition->update_machines(options.machines); !result) return result;
   return start_stopped_nodes(*definition, previous_settings);
@@ -205,7 +230,7 @@ Result<LocalClusterStatus> LocalCluster::get_status() const {
                             .http_endpoint = (definition->is_secure ? "https://" : "http://") +
                                              make_loopback_address(definition->nodes.front().port + 1)};
   for (const LocalNode& node : definition->nodes) {
-    status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node)});
+    status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node), definition->get_zone(node)});
   }
   if (definition->is_secure) status.admin_credentials = get_admin_credentials(directory_);
   return status;
@@ -253,7 +278,7 @@ Result<void> LocalCluster::start_stopped_nodes(const ClusterDefinition& definiti
   if (!result) {
     std::ignore = supervisor_.stop_nodes(nodes, kStopGracePeriod);
     std::ignore =
-        write_cluster_definition(get_definition_path(), {definition.nodes, previous_settings, definition.is_secure});
+        write_cluster_definition(get_definition_path(), {definition.nodes, previous_settings, definition.is_secure, definition.zone_count});
   }
   return result;
 }

@@ -17,6 +17,7 @@ struct StartOptions {
   std::optional<uint64_t> merger_count;
   std::optional<uint64_t> coordinator_count;
   std::optional<uint64_t> etcd_member_count;
+  std::optional<uint64_t> zone_count;
   std::optional<uint64_t> base_port;
   bool is_secure = false;                // A secure cluster stays secure.
   std::vector<std::string> assignments;  // "KEY=VALUE". They are stored, and apply whenever a node starts.
@@ -28,6 +29,7 @@ struct LocalNodeStatus {
   LocalNode node;
   std::optional<pid_t> pid;  // Absent if the node is not running.
   std::string data_directory;
+  std::string zone;  // Empty without zones.
 };
 
 struct LocalClusterStatus {

@@ -32,8 +32,8 @@ std::vector<std::string> make_etcd_command(const std::filesystem::path& cluster_
           "--peer-trusted-ca-file=" + tls.ca_file,
           "--peer-cert-file=" + tls.certificate_file,
           "--peer-key-file=" + tls.key_file,
-          "--heartbeat-interval=50",
-          "--election-timeout=500",
+          "--heartbeat-interval=25",
+          "--election-timeout=250",
           "--pre-vote",
           "--auto-compaction-mode=periodic",
           "--auto-compaction-retention=1m",
@@ -58,6 +58,12 @@ std::vector<std::string> list_node_assignments(const std::filesystem::path& clus
   std::map<std::string, std::string> settings = definition.settings;
   settings["node.name"] = node.name;
   settings["node.machine"] = node.machine;
+  if (definition.zone_count > 0) {
+    settings["node.zone"] = definition.get_zone(node);
+    std::vector<std::string> etcd_zones;
+    for (const LocalNode& member : definition.list_nodes(kEtcdRole)) etcd_zones.push_back(definition.get_zone(member));
+    settings.emplace("etcd.zones", fmt::format("{}", fmt::join(etcd_zones, ",")));
+  }
   settings.emplace("cluster.single_machine", "true");
   settings["node.data_directory"] = get_data_directory(cluster_directory, node);
   settings["node.listen_address"] = make_loopback_address(node.port);

@@ -1,6 +1,6 @@
 #include "merger/merger_directory.h"
 
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 #include "schema/merger_messages.h"
 
 namespace storylog {
@@ -46,11 +46,11 @@ bool MergerDirectory::is_draining(DiskId disk) const {
   return merger != nullptr && merger->state == NodeState::kDraining;
 }
 
-bool MergerDirectory::share_machine(const std::vector<DiskId>& disks) const {
+bool MergerDirectory::share_failure_domain(const std::vector<DiskId>& disks) const {
   if (disks.size() != 2) return false;
   const NodeStatus* first = find_merger(disks.front());
   const NodeStatus* second = find_merger(disks.back());
-  return first != nullptr && second != nullptr && is_same_machine(first->node, second->node);
+  return first != nullptr && second != nullptr && storylog::share_failure_domain(get_failure_domain(), first->node, second->node);
 }
 
 bool MergerDirectory::is_assigned_to_self(size_t task_index) const {

@@ -27,8 +27,9 @@ class MergerDirectory {
   const NodeStatus* find_merger(DiskId disk) const;
   bool is_live(DiskId disk) const;
   bool is_draining(DiskId disk) const;
-  // Returns whether two `disks` belong to mergers on one machine.
-  bool share_machine(const std::vector<DiskId>& disks) const;
+  FailureDomain get_failure_domain() const { return listing_.failure_domain; }
+  // Returns whether two `disks` belong to mergers in one failure domain.
+  bool share_failure_domain(const std::vector<DiskId>& disks) const;
   // Returns whether this merger is draining, or was removed since.
   bool is_leaving() const { return is_leaving_; }
 

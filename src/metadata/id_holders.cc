@@ -2,20 +2,24 @@
 
 #include <algorithm>
 
-#include "metadata/machine.h"
 #include "metadata/merger_ranking.h"
+#include "metadata/placement.h"
 
 namespace storylog {
 
 std::vector<NodeEndpoint> rank_id_holders(IdSlice slice, const std::vector<NodeStatus>& mergers) {
-  std::vector<NodeEndpoint> ranked = rank_mergers(StoryId{slice.story.value + slice.index}, mergers, mergers.size());
-  const auto find_node = [&](const NodeEndpoint& endpoint) -> const NodeRecord& {
-    return std::ranges::find_if(mergers, [&](const NodeStatus& merger) { return merger.node.name == endpoint.name; })
-        ->node;
-  };
-  const auto second = std::ranges::find_if(
-      ranked, [&](const NodeEndpoint& other) { return !is_same_machine(find_node(ranked.front()), find_node(other)); });
-  if (second != ranked.end() && second != ranked.begin()) std::rotate(ranked.begin() + 1, second, second + 1);
+  std::vector<const NodeStatus*> sorted = sort_mergers(StoryId{slice.story.value + slice.index}, mergers);
+  NodeRecordList candidates;
+  for (const NodeStatus* merger : sorted) {
+    if (merger->state == NodeState::kActive) candidates.push_back(&merger->node);
+  }
+  // An index can be rebuilt, so holders that share a zone or a machine are better than one.
+  const NodeRecordList holders = place_copies(FailureDomain::kMachine, candidates, kIdHolderCount);
+  std::ranges::stable_partition(sorted, [&](const NodeStatus* merger) { return std::ranges::count(holders, &merger->node) > 0; });
+  std::vector<NodeEndpoint> ranked;
+  for (const NodeStatus* merger : sorted) {
+    if (merger->is_live) ranked.push_back({merger->node.name, merger->node.address});
+  }
   return ranked;
 }
 

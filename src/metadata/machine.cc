@@ -1,7 +1,5 @@
 #include "metadata/machine.h"
 
-#include <algorithm>
-
 #include "core/hash.h"
 
 namespace storylog {
@@ -13,11 +11,6 @@ MachineId get_machine_id(const NodeRecord& node) {
 
 bool is_same_machine(const NodeRecord& left, const NodeRecord& right) {
   return is_same_machine(get_machine_id(left), get_machine_id(right));
-}
-
-bool has_two_machines(const std::vector<MachineId>& machines) {
-  return std::ranges::any_of(machines,
-                             [&](const MachineId& machine) { return !is_same_machine(machine, machines.front()); });
 }
 
 std::string get_machine_name(const NodeRecord& node) {

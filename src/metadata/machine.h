@@ -1,8 +1,7 @@
-// Decides which nodes fail together. Two copies of an event count as two only if they are on different machines.
+// Decides which nodes share a machine.
 #pragma once
 
 #include <string>
-#include <vector>
 
 #include "schema/topology.h"
 
@@ -19,9 +18,6 @@ inline bool is_same_machine(const MachineId& left, const MachineId& right) {
 }
 
 bool is_same_machine(const NodeRecord& left, const NodeRecord& right);
-
-// Returns whether some two of `machines` differ.
-bool has_two_machines(const std::vector<MachineId>& machines);
 
 // Returns the node's label, or a name derived from its boot id.
 std::string get_machine_name(const NodeRecord& node);

@@ -7,18 +7,22 @@
 
 namespace storylog {
 
-std::vector<NodeEndpoint> rank_mergers(StoryId story, const std::vector<NodeStatus>& mergers, size_t max_count) {
-  std::vector<std::tuple<NodeState, uint64_t, size_t>> ranks;
-  for (size_t index = 0; index < mergers.size(); ++index) {
-    const NodeStatus& merger = mergers[index];
-    if (merger.is_live) ranks.emplace_back(merger.state, compute_hash64(merger.node.name, story.value), index);
-  }
+std::vector<const NodeStatus*> sort_mergers(StoryId story, const std::vector<NodeStatus>& mergers) {
+  std::vector<std::tuple<NodeState, uint64_t, const NodeStatus*>> ranks;
+  ranks.reserve(mergers.size());
+  for (const NodeStatus& merger : mergers)
+    ranks.emplace_back(merger.state, compute_hash64(merger.node.name, story.value), &merger);
   std::ranges::sort(ranks);
-  ranks.resize(std::min(ranks.size(), max_count));
+  std::vector<const NodeStatus*> sorted;
+  sorted.reserve(ranks.size());
+  for (const auto& [state, hash, merger] : ranks) sorted.push_back(merger);
+  return sorted;
+}
+
+std::vector<NodeEndpoint> rank_mergers(StoryId story, const std::vector<NodeStatus>& mergers, size_t max_count) {
   std::vector<NodeEndpoint> endpoints;
-  endpoints.reserve(ranks.size());
-  for (const auto& [state, hash, index] : ranks) {
-    endpoints.push_back({mergers[index].node.name, mergers[index].node.address});
+  for (const NodeStatus* merger : sort_mergers(story, mergers)) {
+    if (merger->is_live && endpoints.size() < max_count) endpoints.push_back({merger->node.name, merger->node.address});
   }
   return endpoints;
 }

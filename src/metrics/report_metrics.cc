@@ -149,6 +149,8 @@ void add_report_metrics(MetricSet& metrics, const ClusterStatus& status) {
   metrics.add_sample("storylog_cluster_has_balancer", "1 if a coordinator holds the lease in etcd.",
                      !status.balancer.empty());
   metrics.add_sample("storylog_cluster_problems", "Problems that storylog status lists.", status.problems.size());
+  metrics.add_sample("storylog_cluster_tolerates_zone_loss", "1 if storylog status has tolerated_failure zone.",
+                     status.tolerated_failure == "zone");
   metrics.add_sample("storylog_cluster_partitions", "Partitions.", status.partition_count);
   metrics.add_sample("storylog_cluster_stories", "Stories.", status.story_count);
   metrics.add_sample("storylog_cluster_lagging_stories", "Stories that are behind.", status.lagging_story_count);

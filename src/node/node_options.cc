@@ -11,7 +11,7 @@ std::vector<Setting> NodeOptions::list_settings() {
       {"node.listen_address", &listen_address, "HOST:PORT on which the node accepts clients and other nodes"},
       {"node.advertise_address", &advertise_address,
        "HOST:PORT at which others reach the node; by default the listen address"},
-      {"node.zone", &zone, "Failure zone; replicas are placed in different zones"},
+      {"node.zone", &zone, "Zone of the node. With keepers in three or more, the cluster survives the loss of one"},
       {"node.machine", &machine, "Label of the nodes that fail together; by default those that share a kernel"},
       {"cluster.single_machine", &is_single_machine,
        "Accept both copies on one machine: each node without node.machine counts as a machine"},

@@ -7,7 +7,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "metadata/keys.h"
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 #include "metadata/unknown_time.h"
 #include "recovery/proven_expiry.h"
 #include "replication/failover/epoch_file.h"
@@ -130,15 +130,19 @@ class MetadataRebuild {
     });
   }
 
-  // A confirmed change is in the mirrors of two machines, or of the only one.
+  // A confirmed change is in the mirrors of two failure domains, or of the only one. Release 0.4.0 knew only machines.
   bool may_lack_both_copies() {
     const std::vector<NodeRecord> nodes = image_.list_records<NodeRecord>(kNodePrefix);
     std::vector<MachineId> lost_machines;
+    NodeRecordList records;
     for (const NodeRecord& node : nodes) {
+      records.push_back(&node);
       if (!input_.reports.contains(make_report_key(node.name, node.disk)))
         lost_machines.push_back(get_machine_id(node));
     }
-    return has_two_machines(lost_machines) ||
+    const bool has_old_node = std::ranges::count(nodes, ClusterVersion{0}, &NodeRecord::newest_version) > 0;
+    const FailureDomain domain = has_old_node ? FailureDomain::kMachine : select_failure_domain(records);
+    return has_two_failure_domains(domain, lost_machines) ||
            std::ranges::none_of(input_.reports, [](const auto& report) { return report.second.mirror.has_value(); });
   }
 

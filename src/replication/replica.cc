@@ -2,7 +2,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 #include "metadata/partition_route.h"
 #include "replication/log/entry_batch.h"
 
@@ -239,7 +239,7 @@ bool Replica::is_obsolete() const {
     if (reply && node.name != state_.get_node_name() && reply->status.durable_index >= needed_index)
       holder_machines.push_back(reply->machine);
   }
-  return has_two_machines(holder_machines);
+  return has_two_failure_domains(state_.key.get_record().failure_domain, holder_machines);
 }
 
 void Replica::handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,

@@ -99,7 +99,7 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
     if (options.node.role != NodeRole::kCoordinator) return;
     token_service.emplace(*node.get_context(), options.tls.is_enabled());
     etcd_member_check.emplace(runtime, runtime.get_tcp_network(), *add_etcd_tls, etcd_options,
-                              *node.get_context()->health);
+                              *node.get_context()->health, node.get_context()->etcd_member_count);
   });
   bool should_restart = false;
   node.guard_metadata(**metadata, [&] {

@@ -65,6 +65,7 @@ Result<void> validate_failover_timeout(const ReplicationOptions& options) {
 
 void set_derived_options(ServerOptions& options) {
   if (!options.etcd.tls.is_enabled()) options.etcd.tls = options.tls;
+  options.node.coordinator.etcd_endpoints = options.etcd.endpoints;
   KeeperOptions& keeper = options.node.keeper;
   options.node.merger.disk_reserve_bytes = keeper.disk_reserve_bytes;
   keeper.replication.follower_timeout =

@@ -16,12 +16,13 @@ struct LocalArguments {
 
 json::object encode_status(const local::LocalClusterStatus& status) {
   json::array nodes;
-  for (const auto& [node, pid, data_directory] : status.nodes) {
+  for (const auto& [node, pid, data_directory, zone] : status.nodes) {
     nodes.push_back({{"name", node.name},
                      {"role", node.role},
                      {"pid", pid ? json::value(*pid) : json::value()},
                      {"address", local::make_loopback_address(node.port)},
                      {"data_directory", data_directory}});
+    if (!zone.empty()) nodes.back().as_object()["zone"] = zone;
   }
   json::object object{{"endpoint", status.endpoint}, {"http_endpoint", status.http_endpoint}, {"nodes", nodes}};
   if (const auto& credentials = status.admin_credentials) {
@@ -32,10 +33,12 @@ json::object encode_status(const local::LocalClusterStatus& status) {
 
 Table make_node_table(const local::LocalClusterStatus& status) {
   Table table = {{"NAME", "ROLE", "PID", "ADDRESS", "DATA DIRECTORY"}};
-  for (const auto& [node, pid, data_directory] : status.nodes) {
+  for (const auto& [node, pid, data_directory, zone] : status.nodes) {
     table.push_back({node.name, node.role, pid ? std::to_string(*pid) : "stopped",
                      local::make_loopback_address(node.port), data_directory});
+    if (!zone.empty()) table.back().push_back(zone);
   }
+  if (table.back().size() > table.front().size()) table.front().emplace_back("ZONE");
   return table;
 }
 
@@ -100,6 +103,7 @@ void declare_local_commands(Command& root) {
   start.add_option("--mergers", options.merger_count, "Number of mergers (default 2)");
   start.add_option("--coordinators", options.coordinator_count, "Number of coordinators (default 1)");
   start.add_option("--etcd-members", options.etcd_member_count, "Number of etcd members (default 1)");
+  start.add_option("--zones", options.zone_count, "Number of zones; by default, every role then has a node in each");
   start.add_option("--base-port", options.base_port, "First port; each node uses two (default: free ports from 7400)");
   start.add_flag("--secure", options.is_secure, "Create a cluster that requires TLS and tokens");
   start.add_option("--set", options.assignments, "KEY=VALUE for every node; stored for later starts");

@@ -6,31 +6,35 @@
 
 #include "coordinator/balancer/load_model.h"
 #include "core/coverage.h"
-#include "core/hash.h"
 #include "core/logging.h"
-#include "metadata/machine.h"
 
 namespace storylog {
 namespace {
 
+// With zones, there is one more, so that a spare remains for either survivor of a zone's loss.
 constexpr size_t kSpareCount = 2;
 
-// Placement costs, in units of one more partition on a keeper. An optional change must lower their sum over the
-// cluster, so the changes come to an end.
-constexpr int kSharedZoneCost = 3;
-constexpr int kSharedMachineCost = 8;  // Of a spare. Homes never share a machine.
-constexpr int kExcessPartitionCost = 100;
+// Placement costs. An optional change must lower their sum over the cluster, so the changes come to an end.
+// A partition on a keeper costs 1 for each one that it has already.
+constexpr int kNewPairCost = 2;  // Of two homes that share no other partition, and so can stop one more together.
+constexpr int kImbalanceCost = 6;  // For each partition of a keeper beyond kHomeCount.
+constexpr int kSharedZoneCost = 21;
+constexpr int kSharedMachineCost = 56;  // Of a spare. Homes never share a machine.
+constexpr int kExcessPartitionCost = 700;
+constexpr int kSharedFailureDomainCost = 1'000'000;  // Replaces kSharedZoneCost if the failure domain is the zone.
 constexpr int kMaxPartitionsPerKeeper = 6;  // Each adds up to two peers.
+// While nodes are being added or relabelled, a zone may have too few keepers for a copy of every partition.
+constexpr double kMaxDestinationUtilization = 0.75;
 
 struct KeeperUsage {
   const NodeView* node = nullptr;  // Null if the keeper is not registered.
-  uint64_t zone_hash = 0;
   MachineId machine;
   bool is_evicted = true;  // Its partitions must move.
   bool is_catching_up = false;
   int leader_count = 0;
   int follower_count = 0;
   int spare_count = 0;
+  std::multiset<const KeeperUsage*> peers;  // The other homes of its partitions. Only counted, since the order varies.
 
   // Includes the partition that a keeper without one is about to get.
   int get_home_count() const { return follower_count + std::max(leader_count, 1); }
@@ -45,28 +49,35 @@ struct KeeperUsage {
 
 using KeeperList = std::vector<KeeperUsage*>;
 
-// Returns whether `keeper` is one of `peers`, or is on the machine of one.
-bool shares_machine(const KeeperUsage& keeper, const KeeperList& peers) {
+// Returns whether `keeper` is one of `peers`, or shares a `domain` with one.
+bool shares_domain(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
   return keeper.node != nullptr && std::ranges::any_of(peers, [&](const KeeperUsage* peer) {
-           return peer->node != nullptr && is_same_machine(peer->machine, keeper.machine);
+           return peer->node != nullptr && share_failure_domain(domain, peer->machine, keeper.machine);
          });
 }
 
-int compute_cost(const KeeperUsage& keeper, int partition_count, const KeeperList& peers) {
-  int cost = partition_count + (partition_count >= kMaxPartitionsPerKeeper ? kExcessPartitionCost : 0);
-  for (const KeeperUsage* peer : peers) {
-    if (peer->zone_hash == keeper.zone_hash) cost += kSharedZoneCost;
-  }
-  return cost;
+int compute_load_cost(int partition_count) {
+  return partition_count + kImbalanceCost * std::max(partition_count + 1 - static_cast<int>(kHomeCount), 0) +
+         (partition_count >= kMaxPartitionsPerKeeper ? kExcessPartitionCost : 0);
 }
 
-int compute_home_cost(const KeeperUsage& keeper, const KeeperList& peers) {
-  return compute_cost(keeper, keeper.get_home_count(), peers);
+int compute_zone_cost(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
+  const auto shared_count = std::ranges::count_if(peers, [&](const KeeperUsage* peer) {
+    return peer->node != nullptr && peer->machine.zone_hash == keeper.machine.zone_hash;
+  });
+  return static_cast<int>(shared_count) * (domain == FailureDomain::kZone ? kSharedFailureDomainCost : kSharedZoneCost);
 }
 
-int compute_leader_cost(const KeeperUsage& keeper, const KeeperList& peers) {
+int compute_home_cost(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
+  const auto new_pair_count =
+      std::ranges::count_if(peers, [&](const KeeperUsage* peer) { return !keeper.peers.contains(peer); });
+  return compute_load_cost(keeper.get_home_count()) + compute_zone_cost(domain, keeper, peers) +
+         static_cast<int>(new_pair_count) * kNewPairCost;
+}
+
+int compute_leader_cost(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
   if (keeper.is_slow()) return std::numeric_limits<int>::max();
-  return compute_cost(keeper, 0, peers) + keeper.leader_count * kExcessPartitionCost;
+  return compute_zone_cost(domain, keeper, peers) + keeper.leader_count * kExcessPartitionCost;
 }
 
 void check_placement(const PartitionRecord& stored, const PartitionRecord& planned) {
@@ -79,12 +90,12 @@ void check_placement(const PartitionRecord& stored, const PartitionRecord& plann
 
 class PartitionPlanner {
  public:
-  PartitionPlanner(const ClusterView& view, Duration replace_after) : view_(view) {
+  PartitionPlanner(const ClusterView& view, Duration replace_after) : view_(view), domain_(select_failure_domain(view.list_node_records())) {
     for (const auto& [name, node] : view.nodes) {
       const NodeStatus& status = node.status;
       if (status.node.role != NodeRole::kKeeper) continue;
       KeeperUsage& keeper = keepers_[name];
-      keeper = {&node, compute_hash64(status.node.zone), get_machine_id(status.node)};
+      keeper = {&node, get_machine_id(status.node)};
       keeper.is_evicted = keeper.is_decommissioned() || (!status.is_live && status.absent_for >= replace_after) ||
                           (node.is_excluded() && node.excluded_for >= replace_after && !view.partitions.empty());
       // A keeper that is excluded for a holder's share keeps its replicas, so it would copy a new partition's log.
@@ -110,12 +121,13 @@ class PartitionPlanner {
       change_one_home(partition);
       choose_spares(partition);
       list_replaceable_homes(partition);
+      set_failure_domain(partition);
       count_usage(partition, 1);
       list_lost_members(partition);
       check_placement(stored, partition);
       if (update_addresses(partition) || partition.homes != stored.homes || partition.spares != stored.spares ||
           partition.replaceable_homes != stored.replaceable_homes || partition.lost_nodes != stored.lost_nodes ||
-          partition.accepted_loss_epoch != stored.accepted_loss_epoch) {
+          partition.accepted_loss_epoch != stored.accepted_loss_epoch || partition.failure_domain != stored.failure_domain) {
         changes.push_back(std::move(partition));
       }
     }
@@ -135,6 +147,11 @@ class PartitionPlanner {
     for (const NodeEndpoint& home : partition.homes) {
       KeeperUsage& keeper = get_keeper(home);
       (home == partition.homes.front() ? keeper.leader_count : keeper.follower_count) += delta;
+      for (const NodeEndpoint& other : partition.homes) {
+        if (other == home) continue;
+        const KeeperUsage* peer = &get_keeper(other);
+        delta > 0 ? keeper.peers.insert(peer) : keeper.peers.erase(keeper.peers.find(peer));
+      }
     }
     for (const NodeEndpoint& spare : partition.spares) get_keeper(spare).spare_count += delta;
   }
@@ -145,14 +162,14 @@ class PartitionPlanner {
     return homes;
   }
 
-  // Returns the available keeper with the lowest cost among those on other machines than `peers`, or null.
+  // Returns the available keeper with the lowest cost among those in other failure domains than `peers`, or null.
   template <typename CostFunction>
   KeeperUsage* choose_keeper(const KeeperList& peers, CostFunction compute_keeper_cost) {
     KeeperUsage* best_keeper = nullptr;
     int best_cost = std::numeric_limits<int>::max();
     for (KeeperUsage* keeper : available_keepers_) {
-      const int cost = compute_keeper_cost(*keeper, peers);
-      if (cost >= best_cost || shares_machine(*keeper, peers)) continue;
+      const int cost = compute_keeper_cost(domain_, *keeper, peers);
+      if (cost >= best_cost || shares_domain(domain_, *keeper, peers)) continue;
       best_keeper = keeper;
       best_cost = cost;
     }
@@ -187,6 +204,7 @@ class PartitionPlanner {
       balance_followers(partition);
       choose_spares(partition);
       list_replaceable_homes(partition);
+      set_failure_domain(partition);
       count_usage(partition, 1);
     }
     return partitions;
@@ -225,7 +243,7 @@ class PartitionPlanner {
   // Of the homes on one machine, only one can be a member. They arise when a node's machine or label changes.
   bool is_redundant_home(const PartitionRecord& partition, size_t home_index) {
     const NodeEndpoint& home = partition.homes[home_index];
-    return shares_machine(get_keeper(home), list_other_homes(partition, home_index)) &&
+    return shares_domain(FailureDomain::kMachine, get_keeper(home), list_other_homes(partition, home_index)) &&
            (partition.epochs.empty() ||
             (view_.has_live_leader(partition) && find_member(partition.epochs.back(), home.name) == nullptr));
   }
@@ -307,7 +325,7 @@ class PartitionPlanner {
     if (get_keeper(partition.homes.front()).leader_count == 0) return false;
     if (promote_home(partition)) return true;
     const int leader_count = get_keeper(partition.homes.front()).leader_count;
-    // The new leader replaces the old one, or else the follower on its own machine.
+    // The new leader replaces the old one, or else the follower in its own failure domain.
     for (size_t index = 0; index < partition.homes.size(); ++index) {
       KeeperUsage* keeper = choose_keeper(list_other_homes(partition, index), compute_leader_cost);
       if (keeper == nullptr || keeper->leader_count >= leader_count) continue;
@@ -323,7 +341,11 @@ class PartitionPlanner {
       const KeeperList peers = list_other_homes(partition, index);
       const KeeperUsage* follower = &get_keeper(partition.homes[index]);
       KeeperUsage* keeper = choose_keeper(peers, compute_home_cost);
-      if (keeper == nullptr || compute_home_cost(*keeper, peers) >= compute_home_cost(*follower, peers)) continue;
+      if (keeper == nullptr ||
+          compute_home_cost(domain_, *keeper, peers) >= compute_home_cost(domain_, *follower, peers))
+        continue;
+      const bool is_overloaded = keeper->node->averages.utilization > kMaxDestinationUtilization;
+      if (is_overloaded && keeper->get_home_count() >= static_cast<int>(kHomeCount)) continue;
       if (move_home(partition, index, *keeper)) return;
     }
   }
@@ -346,7 +368,7 @@ class PartitionPlanner {
       };
       if (home->lacks_resources() && std::ranges::any_of(peers, prevents_eviction)) continue;
       const auto can_replace = [&](const KeeperUsage* keeper) {
-        return keeper != home && !shares_machine(*keeper, peers) &&
+        return keeper != home && !shares_domain(domain_, *keeper, peers) &&
                !(home->lacks_resources() && keeper->lacks_resources());
       };
       if (std::ranges::any_of(available_keepers_, can_replace))
@@ -354,21 +376,31 @@ class PartitionPlanner {
     }
   }
 
-  // A spare may share a machine with a home, but not with the other spare. So whichever home is left alone, one of them
-  // can join it.
+  // Until the homes are in distinct zones, an epoch could otherwise not have all of them as members.
+  void set_failure_domain(PartitionRecord& partition) {
+    partition.failure_domain = domain_;
+    for (size_t index = 0; index < partition.homes.size(); ++index) {
+      if (shares_domain(domain_, get_keeper(partition.homes[index]), list_other_homes(partition, index)))
+        partition.failure_domain = FailureDomain::kMachine;
+    }
+  }
+
+  // A spare may share a failure domain with a home, but not with another spare. So whichever home is left alone, one
+  // of them can join it.
   void choose_spares(PartitionRecord& partition) {
     const KeeperList homes = list_keepers(partition.homes);
     KeeperList spares;
     for (KeeperUsage* spare : list_keepers(partition.spares)) {
-      if (!spare->is_evicted && std::ranges::count(homes, spare) == 0 && !shares_machine(*spare, spares))
+      if (!spare->is_evicted && std::ranges::count(homes, spare) == 0 && !shares_domain(domain_, *spare, spares))
         spares.push_back(spare);
     }
-    const auto compute_spare_cost = [&](const KeeperUsage& keeper, const KeeperList& other_spares) {
+    const auto compute_spare_cost = [&](FailureDomain, const KeeperUsage& keeper, const KeeperList& other_spares) {
       if (std::ranges::count(homes, &keeper) != 0) return std::numeric_limits<int>::max();
-      return compute_cost(keeper, keeper.spare_count, homes) + compute_cost(keeper, 0, other_spares) +
-             (shares_machine(keeper, homes) ? kSharedMachineCost : 0);
+      return compute_load_cost(keeper.spare_count) + compute_zone_cost(FailureDomain::kMachine, keeper, homes) +
+             compute_zone_cost(FailureDomain::kMachine, keeper, other_spares) +
+             (shares_domain(FailureDomain::kMachine, keeper, homes) ? kSharedMachineCost : 0);
     };
-    while (spares.size() < kSpareCount) {
+    while (spares.size() < kSpareCount + (domain_ == FailureDomain::kZone ? 1 : 0)) {
       KeeperUsage* keeper = choose_keeper(spares, compute_spare_cost);
       if (keeper == nullptr) break;
       spares.push_back(keeper);
@@ -413,6 +445,7 @@ class PartitionPlanner {
   }
 
   const ClusterView& view_;
+  const FailureDomain domain_;
   std::unordered_map<std::string, KeeperUsage> keepers_;
   std::optional<LoadModel> load_model_;  // Built on first use.
   KeeperList available_keepers_;         // Sorted by name.

@@ -224,6 +224,12 @@ LoadModel& ClusterMonitor::get_load_model() {
   return *load_model_;
 }
 
+FailureDomain ClusterMonitor::get_merger_failure_domain() {
+  if (!merger_failure_domain_)
+    merger_failure_domain_ = select_failure_domain(view_.list_node_records(), NodeRole::kMerger);
+  return *merger_failure_domain_;
+}
+
 const std::vector<NodeStatus>& ClusterMonitor::list_nodes(NodeRole role) {
   const auto [entry, is_new] = nodes_by_role_.try_emplace(role);
   if (!is_new) return entry->second;
@@ -236,6 +242,7 @@ const std::vector<NodeStatus>& ClusterMonitor::list_nodes(NodeRole role) {
 void ClusterMonitor::discard_derived_state() {
   load_model_.reset();
   nodes_by_role_.clear();
+  merger_failure_domain_.reset();
   announced_mergers_.reset();
 }
 

@@ -43,6 +43,7 @@ class ClusterMonitor {
   LoadModel& get_load_model();
   const std::vector<NodeStatus>& get_mergers() { return list_nodes(NodeRole::kMerger); }
   const std::vector<NodeStatus>& get_coordinators() { return list_nodes(NodeRole::kCoordinator); }
+  FailureDomain get_merger_failure_domain();
   // Like get_mergers, but one that only another coordinator reaches is live too. Clients and other nodes get this list,
   // so that one coordinator's bad link neither hides a merger from them nor makes them disagree.
   const std::vector<NodeStatus>& get_announced_mergers();
@@ -82,6 +83,7 @@ class ClusterMonitor {
   std::optional<LoadModel> load_model_;
   std::map<NodeRole, std::vector<NodeStatus>> nodes_by_role_;
   std::optional<std::vector<NodeStatus>> announced_mergers_;
+  std::optional<FailureDomain> merger_failure_domain_;
   RecordCache<NodeRecord> nodes_;
   RecordCache<NodeStateRecord> node_states_;
   RecordCache<PartitionRecord> partitions_;

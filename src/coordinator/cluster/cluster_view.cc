@@ -9,6 +9,13 @@ const NodeView* ClusterView::find_node(std::string_view name) const {
   return entry == nodes.end() ? nullptr : &entry->second;
 }
 
+NodeRecordList ClusterView::list_node_records() const {
+  NodeRecordList records;
+  records.reserve(nodes.size());
+  for (const auto& [name, node] : nodes) records.push_back(&node.status.node);
+  return records;
+}
+
 bool ClusterView::is_live(std::string_view name) const {
   const NodeView* node = find_node(name);
   return node != nullptr && node->status.is_live;

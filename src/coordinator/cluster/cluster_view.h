@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "metadata/placement.h"
 #include "replication/failover/membership.h"
 #include "schema/coordinator_messages.h"
 #include "schema/keeper_control_messages.h"
@@ -56,6 +57,7 @@ struct ClusterView {
   std::map<PartitionId, PartitionRecord> partitions;
 
   const NodeView* find_node(std::string_view name) const;
+  NodeRecordList list_node_records() const;
   bool is_live(std::string_view name) const;
   // Returns whether the node is a merger whose disk has stalled while that of a live one has not.
   bool has_stalled_disk(const NodeView& node) const;

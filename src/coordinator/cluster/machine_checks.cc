@@ -64,13 +64,15 @@ std::vector<std::string> list_machine_problems(const ClusterView& view) {
 }
 
 bool needs_another_home(const ClusterView& view, const PartitionRecord& partition) {
-  return partition.homes.size() < kHomeCount && std::ranges::any_of(view.nodes, [&](const auto& entry) {
-           const NodeView& keeper = entry.second;
-           return keeper.is_available_keeper() && std::ranges::none_of(partition.homes, [&](const NodeEndpoint& home) {
-                    const NodeView* node = view.find_node(home.name);
-                    return node != nullptr && is_same_machine(node->status.node, keeper.status.node);
-                  });
-         });
+  if (partition.homes.size() >= kHomeCount) return false;
+  const FailureDomain domain = select_failure_domain(view.list_node_records());
+  return std::ranges::any_of(view.nodes, [&](const auto& entry) {
+    const NodeView& keeper = entry.second;
+    return keeper.is_available_keeper() && std::ranges::none_of(partition.homes, [&](const NodeEndpoint& home) {
+             const NodeView* node = view.find_node(home.name);
+             return node != nullptr && share_failure_domain(domain, node->status.node, keeper.status.node);
+           });
+  });
 }
 
 Result<void> validate_remaining_machines(const ClusterView& view, const NodeRecord& node) {

@@ -2,6 +2,7 @@
 
 #include "coordinator/cluster/cluster_status.h"
 #include "coordinator/cluster/story_progress.h"
+#include "coordinator/cluster/zone_checks.h"
 #include "coordinator/loss/loss_admin_service.h"
 #include "coordinator/stories/story_record.h"
 #include "runtime/concurrent_loop.h"
@@ -73,6 +74,9 @@ ClusterStatus StatusService::compute_status(const ProbeResult& probe) const {
   }
   add_story_progress(probe.view, stories, status);
   add_operator_actions(probe.view, status);
+  const ZoneAssessment zones = assess_zones(probe.view, context_.options, *context_.node.etcd_member_count);
+  if (status.is_healthy()) status.tolerated_failure = zones.tolerates_zone_loss ? "zone" : "machine";
+  status.problems.insert(status.problems.end(), zones.problems.begin(), zones.problems.end());
   return status;
 }
 

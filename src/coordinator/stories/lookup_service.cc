@@ -280,6 +280,7 @@ void LookupService::relay_id_lookup(const ReadIdsRequest& request, const Respond
 
 ListMergersReply LookupService::list_mergers() {
   ListMergersReply reply{.mergers = context_.cluster.get_announced_mergers()};
+  reply.failure_domain = context_.cluster.get_merger_failure_domain();
   for (const auto& [id, partition] : context_.cluster.get_view().partitions) reply.partitions.push_back(id);
   return reply;
 }

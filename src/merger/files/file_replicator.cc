@@ -1,7 +1,7 @@
 #include "merger/files/file_replicator.h"
 
 #include "core/coverage.h"
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 #include "runtime/concurrent_loop.h"
 
 namespace storylog {
@@ -113,13 +113,9 @@ void FileReplicator::discard_file(SegmentFileId file, const std::vector<DiskId>&
 
 std::vector<NodeRecord> FileReplicator::choose_holders(MergerOperation operation) const {
   const std::vector<const NodeRecord*> mergers = directory_.list_available_mergers(operation);
-  if (mergers.size() < 2) return {};
-  const NodeRecord& first = *mergers.front();
-  const NodeRecord& second = **std::ranges::max_element(mergers.begin() + 1, mergers.end(), {}, [&](const auto* node) {
-    return std::pair(!is_same_machine(*node, first), node->zone != first.zone);
-  });
-  if (is_same_machine(first, second)) return {};
-  return {first, second};
+  const NodeRecordList holders = place_copies(directory_.get_failure_domain(), mergers, 2);
+  if (holders.size() < 2) return {};
+  return {*holders.front(), *holders.back()};
 }
 
 void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,

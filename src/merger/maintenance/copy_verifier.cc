@@ -1,6 +1,6 @@
 #include "merger/maintenance/copy_verifier.h"
 
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 #include "runtime/concurrent_loop.h"
 
 namespace storylog {
@@ -17,7 +17,7 @@ constexpr size_t kConcurrentVerificationCount = 4;
 struct CopyVerifier::HolderCheck {
   std::map<DiskId, std::vector<SegmentFileId>> files_by_holder;
   size_t unconfirmed_file_count = 0;
-  size_t single_machine_file_count = 0;
+  size_t single_domain_file_count = 0;
   bool is_reported = false;
 };
 
@@ -109,8 +109,9 @@ void CopyVerifier::ask_holder(const std::shared_ptr<HolderCheck>& check, DiskId 
   }
   const NodeRecord& holder = tiers_.directory.find_merger(disk)->node;
   const auto on_reply = [=, this, name = holder.name](const Result<FindMissingFilesReply>& reply) {
-    if (reply && !is_repeat && is_same_machine(reply->machine, get_machine_id(tiers_.self)))
-      check->single_machine_file_count += file_count;
+    if (reply && !is_repeat &&
+        share_failure_domain(tiers_.directory.get_failure_domain(), reply->machine, get_machine_id(tiers_.self)))
+      check->single_domain_file_count += file_count;
     if (!reply) {
       check->unconfirmed_file_count += file_count;
     } else if (is_repeat) {
@@ -138,8 +139,11 @@ Problems CopyVerifier::list_problems(const HolderCheck& check) const {
   }
   Problems problems;
   if (lacking_count > 0) problems.push_back(fmt::format("has {} files that lack a second copy", lacking_count));
-  if (check.single_machine_file_count > 0)
-    problems.push_back(fmt::format("has {} files whose copies are on one machine", check.single_machine_file_count));
+  if (check.single_domain_file_count > 0) {
+    const bool has_zones = tiers_.directory.get_failure_domain() == FailureDomain::kZone;
+    problems.push_back(fmt::format("has {} files whose copies are {}", check.single_domain_file_count,
+                                   has_zones ? "in one zone" : "on one machine"));
+  }
   if (unverified_count > 0) problems.push_back(fmt::format("has {} files to verify since its start", unverified_count));
   return problems;
 }

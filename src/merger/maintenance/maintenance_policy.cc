@@ -90,7 +90,7 @@ bool MaintenancePolicy::is_responsible(const LocalFile& file) const {
 }
 
 bool MaintenancePolicy::needs_repair(const LocalFile& file) const {
-  if (tiers_.directory.share_machine(file.table.holders)) return true;
+  if (tiers_.directory.share_failure_domain(file.table.holders)) return true;
   return file.is_degraded || std::ranges::any_of(file.table.holders, [this](DiskId disk) {
            const NodeStatus* holder = tiers_.directory.find_merger(disk);
            return holder == nullptr || tiers_.directory.is_draining(disk) ||

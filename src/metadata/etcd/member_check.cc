@@ -106,8 +106,8 @@ struct MemberCheck::Endpoint {
 };
 
 MemberCheck::MemberCheck(Runtime& runtime, Network& transport, const NetworkDecorator& add_tls, EtcdOptions options,
-                         HealthChecks& health)
-    : runtime_(runtime), tls_network_(add_tls ? add_tls(transport) : nullptr) {
+                         HealthChecks& health, std::shared_ptr<size_t> member_count)
+    : runtime_(runtime), tls_network_(add_tls ? add_tls(transport) : nullptr), member_count_(std::move(member_count)) {
   if (!options.key_prefix.ends_with('/')) options.key_prefix += '/';
   for (const Address& address : std::exchange(options.endpoints, {})) {
     options.endpoints = {address};
@@ -131,7 +131,10 @@ void MemberCheck::check_members(const HealthChecks::ProblemsCallback& callback) 
     });
   };
   run_concurrent_loop(runtime_, endpoints_.size(), SIZE_MAX, check_endpoint,
-                      [combined, callback] { callback(list_problems(*combined)); });
+                      [combined, callback, member_count = member_count_] {
+                        if (!combined->voter_names.empty()) *member_count = combined->voter_names.size();
+                        callback(list_problems(*combined));
+                      });
 }
 
 }  // namespace storylog::etcd

@@ -14,9 +14,10 @@ namespace storylog::etcd {
 // If etcd denies the list of its members, the endpoints stand for them.
 class MemberCheck {
  public:
-  // Adds itself to `health`. `add_tls` is null for plain connections.
+  // Adds itself to `health`. `add_tls` is null for plain connections. Each check stores the number of voting members
+  // in `member_count`, if a member has listed them.
   MemberCheck(Runtime& runtime, Network& transport, const NetworkDecorator& add_tls, EtcdOptions options,
-              HealthChecks& health);
+              HealthChecks& health, std::shared_ptr<size_t> member_count = std::make_shared<size_t>());
   ~MemberCheck();
 
  private:
@@ -26,6 +27,7 @@ class MemberCheck {
 
   Runtime& runtime_;
   const std::unique_ptr<Network> tls_network_;
+  const std::shared_ptr<size_t> member_count_;
   std::vector<std::unique_ptr<Endpoint>> endpoints_;
 };
 

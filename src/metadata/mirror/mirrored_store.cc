@@ -2,8 +2,8 @@
 
 #include <deque>
 
-#include "metadata/machine.h"
 #include "metadata/mirror/key_classes.h"
+#include "metadata/placement.h"
 #include "schema/mirror_messages.h"
 
 namespace storylog {
@@ -25,12 +25,13 @@ struct MirroredStore::Round {
   WaitForMirrorRequest request;
   Callback<void> callback;  // Empty once it has run.
   int64_t candidate_offset = 0;
+  FailureDomain domain = FailureDomain::kMachine;
   std::set<DiskId> asked_mirrors;
   std::set<DiskId> pending_mirrors;
   std::unique_ptr<Timer> hedge_timer;
   std::vector<MachineId> copies;
   bool has_coordinator_copy = false;
-  bool needs_two_machines = false;
+  bool needs_two_domains = false;
   bool has_slow_mirror = false;  // A request may have reached a mirror that is still loading.
   std::string last_error;
 };
@@ -78,7 +79,7 @@ class MirroredStore::Watch final : public MetadataWatch {
 };
 
 MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self)
-    : runtime_(runtime), store_(store), self_(std::move(self)), nodes_(runtime, store, kNodePrefix), client_(runtime) {
+    : runtime_(runtime), store_(store), self_(std::move(self)), nodes_(runtime, store, kNodePrefix, [this](const NodeRecord*, const NodeRecord*) { failure_domain_.reset(); }), client_(runtime) {
   server.register_handler<ProtectRevisionRequest>(
       [this](const ProtectRevisionRequest& request, const Responder<EmptyReply>& responder) {
         if (is_protected(request.revision)) return responder.send_reply({});
@@ -89,12 +90,21 @@ MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore&
 }
 
 void MirroredStore::protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback) {
-  if (nodes_.is_loaded())
-    return request_copies(std::make_shared<Round>(Round{{revision, is_urgent}, callback, candidate_offset_}));
+  if (nodes_.is_loaded()) {
+    return request_copies(
+        std::make_shared<Round>(Round{{revision, is_urgent}, callback, candidate_offset_, get_failure_domain()}));
+  }
   // This read takes about as long as the pending listing of the nodes, and fails if that does.
   store_.get_key(kClusterKey, [=, this](const Result<std::optional<KeyValue>>& entry) {
     entry ? protect_revision(revision, is_urgent, callback) : callback(entry.error());
   });
+}
+
+FailureDomain MirroredStore::get_failure_domain() {
+  if (failure_domain_) return *failure_domain_;
+  NodeRecordList nodes;
+  for (const auto& [key, entry] : nodes_.get_entries()) nodes.push_back(&entry.record);
+  return failure_domain_.emplace(select_failure_domain(nodes));
 }
 
 std::vector<std::reference_wrapper<const NodeRecord>> MirroredStore::list_other_nodes(NodeRole role) const {
@@ -106,9 +116,9 @@ std::vector<std::reference_wrapper<const NodeRecord>> MirroredStore::list_other_
   return nodes;
 }
 
-// Returns all coordinators, then some mergers, then some keepers. A role's first candidates are on distinct machines.
-// The others may share those, so that one dead node does not exclude the only other machine.
-std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates() const {
+// Returns all coordinators, then some mergers, then some keepers. A role's first candidates are in distinct failure
+// domains. The others may share those, so that one dead node does not exclude the only other domain.
+std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates(FailureDomain domain) const {
   std::vector<const NodeRecord*> candidates = {&self_};
   for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kMerger, NodeRole::kKeeper}) {
     std::vector<const NodeRecord*> first_nodes;
@@ -116,9 +126,9 @@ std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates() const {
     for (const NodeRecord& node : list_other_nodes(role)) {
       if (role == NodeRole::kCoordinator) {
         candidates.push_back(&node);
-      } else if (first_nodes.size() < kMaxCandidateCountPerGroup && !is_same_machine(node, self_)) {
-        const auto shares_machine = [&](const NodeRecord* other) { return is_same_machine(node, *other); };
-        auto& selected = std::ranges::any_of(first_nodes, shares_machine) ? colocated_nodes : first_nodes;
+      } else if (first_nodes.size() < kMaxCandidateCountPerGroup && !share_failure_domain(domain, node, self_)) {
+        const auto is_shared = [&](const NodeRecord* other) { return share_failure_domain(domain, node, *other); };
+        auto& selected = std::ranges::any_of(first_nodes, is_shared) ? colocated_nodes : first_nodes;
         if (selected.size() < kMaxCandidateCountPerGroup) selected.push_back(&node);
       }
     }
@@ -128,14 +138,14 @@ std::vector<const NodeRecord*> MirroredStore::list_mirror_candidates() const {
   return candidates;
 }
 
-// Asks every coordinator, and further candidates until those that have not failed span two machines.
+// Asks every coordinator, and further candidates until those that have not failed span two failure domains.
 void MirroredStore::request_copies(const std::shared_ptr<Round>& round) {
   std::vector<MachineId> expected_copies;
-  for (const NodeRecord* node : list_mirror_candidates()) {
-    if (node->role != NodeRole::kCoordinator && has_two_machines(expected_copies)) return;
+  for (const NodeRecord* node : list_mirror_candidates(round->domain)) {
+    if (node->role != NodeRole::kCoordinator && has_two_failure_domains(round->domain, expected_copies)) return;
     const bool has_failed = failed_mirrors_.contains(node->disk);
     if (!has_failed) expected_copies.push_back(get_machine_id(*node));
-    round->needs_two_machines |= !is_same_machine(*node, self_);
+    round->needs_two_domains |= !share_failure_domain(round->domain, *node, self_);
     if (!round->asked_mirrors.insert(node->disk).second) continue;
     round->pending_mirrors.insert(node->disk);
     round->request.incarnation = node->incarnation;
@@ -158,7 +168,7 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
     round->last_error = fmt::format("{}: {}", node.name, reply.error().message);
   }
   if (!round->callback) return;
-  if (round->has_coordinator_copy && (!round->needs_two_machines || has_two_machines(round->copies))) {
+  if (round->has_coordinator_copy && (!round->needs_two_domains || has_two_failure_domains(round->domain, round->copies))) {
     protected_revision_ = std::max(protected_revision_, round->request.revision);
     return std::exchange(round->callback, nullptr)({});
   }
@@ -168,8 +178,8 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
   // All candidates are down, and removing them is itself a change that needs a mirror.
   if (!round->has_slow_mirror) candidate_offset_ = round->candidate_offset + int64_t{kMaxCandidateCountPerGroup};
   std::exchange(round->callback, nullptr)(
-      make_error(ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second machine: {}",
-                 round->request.revision, round->last_error));
+      make_error(ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second {}: {}",
+                 round->request.revision, round->domain == FailureDomain::kZone ? "zone" : "machine", round->last_error));
 }
 
 // This node has its copy, so the only other mirror that was asked should follow soon.

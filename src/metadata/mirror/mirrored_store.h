@@ -12,10 +12,10 @@ namespace storylog {
 
 // A coordinator's view of the metadata.
 //
-// Invariant: a value that a read, a watch or a confirmed transaction has reported is protected: LocalMirrors on two
-// machines have it, one of them a coordinator's. One suffices only while no other machine is registered. Hence nothing
+// Invariant: a value that a read, a watch or a confirmed transaction has reported is protected: LocalMirrors in two
+// failure domains have it, one of them a coordinator's. One suffices only while no other machine is registered. Hence nothing
 // that a coordinator did or told a client rests on a change that `storylog recover` cannot find after the loss of a
-// machine. Transient keys are exempt, and so are the watches of the nodes and the partitions: their owners record
+// domain. Transient keys are exempt, and so are the watches of the nodes and the partitions: their owners record
 // them, and neither liveness nor routes may wait for a disk.
 class MirroredStore final : public MetadataStore {
  public:
@@ -38,7 +38,8 @@ class MirroredStore final : public MetadataStore {
   void protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback);
   // Starts at `candidate_offset_`, and wraps around.
   std::vector<std::reference_wrapper<const NodeRecord>> list_other_nodes(NodeRole role) const;
-  std::vector<const NodeRecord*> list_mirror_candidates() const;
+  std::vector<const NodeRecord*> list_mirror_candidates(FailureDomain domain) const;
+  FailureDomain get_failure_domain();
   void request_copies(const std::shared_ptr<Round>& round);
   void handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node, const Result<EmptyReply>& reply);
   void schedule_hedge(const std::shared_ptr<Round>& round);
@@ -48,6 +49,7 @@ class MirroredStore final : public MetadataStore {
   Runtime& runtime_;
   MetadataStore& store_;
   const NodeRecord self_;
+  std::optional<FailureDomain> failure_domain_;  // Reset by each change of `nodes_`.
   RecordCache<NodeRecord> nodes_;
   RpcClient client_;
   Revision protected_revision_;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 
 namespace storylog {
 namespace {
@@ -82,7 +82,9 @@ std::vector<EpochMember> select_members(const PartitionRecord& record, const Can
   std::vector<EpochMember> members = {leader.member};
   std::vector<MachineId> machines = {leader.machine};
   for (const Candidate& keeper : available) {
-    const auto is_shared = [&](const MachineId& machine) { return is_same_machine(machine, keeper.machine); };
+    const auto is_shared = [&](const MachineId& machine) {
+      return share_failure_domain(record.failure_domain, machine, keeper.machine);
+    };
     if (members.size() == kMaxMemberCount || std::ranges::any_of(machines, is_shared)) continue;
     // Another process with this keeper's name may answer at its former address.
     if (keeper.member.node.name == leader.member.node.name) continue;

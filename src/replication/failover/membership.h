@@ -41,9 +41,9 @@ struct Candidate {
 // keeper if that leaves the leader alone. `available` is in order of preference, fallbacks last, and may include the
 // leader.
 //
-// Invariant: no two members share a machine. So the two fsyncs of a commit are on two machines, and the loss or
-// rollback of a machine's disks touches one member per epoch, which the fence tolerates. A member is one process start,
-// so its machine cannot change during the epoch.
+// Invariant: no two members share a `record.failure_domain`. So the two fsyncs of a commit are in two domains, and the
+// loss or rollback of one domain's disks touches one member per epoch, which the fence tolerates. A member is one
+// process start, so its labels cannot change during the epoch.
 std::vector<EpochMember> select_members(const PartitionRecord& record, const Candidate& leader,
                                         const std::vector<Candidate>& available);
 

@@ -227,7 +227,9 @@ void Reconfiguration::evaluate_probe() {
   if (!probe_.is_finished() &&
       !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
     return;
-  if (epoch_.members.size() == 1 && available.size() > 1) return abandon_attempt(describe_single_keeper_machine(self));
+  const bool needs_two_machines = initial_version_.record.failure_domain == FailureDomain::kMachine;
+  if (needs_two_machines && epoch_.members.size() == 1 && available.size() > 1)
+    return abandon_attempt(describe_single_keeper_machine(self));
   if (!can_proceed) return abandon_attempt("too few keepers are reachable");
   // Its claim gives a former home a role, so it would otherwise fence every epoch and activate none.
   if (!has_eligible_members(initial_version_.record, epoch_)) return abandon_attempt("this keeper is not eligible");

@@ -30,7 +30,7 @@ void ClusterOperator::replace_node(Host& host, NodeChange change) {
   STORYLOG_LOG(kInfo, "replacing {} with is_lost={}", host.get_name(), change == NodeChange::kRemoveLost);
   is_replacing_node_ = true;
   cluster_.get_workload().removed_nodes.insert(host.get_name());
-  cluster_.start_host(host.role, simulator_.get_random().draw_bool() ? &host : nullptr);
+  cluster_.start_host(host.role, simulator_.get_random().draw_bool() ? &host : nullptr, host.zone);
   if (change == NodeChange::kRemoveLost) {
     host.disk_damage = DiskDamage::kReplaced;
     decommission_host(host);

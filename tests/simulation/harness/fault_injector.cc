@@ -43,7 +43,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
     add_kind(3, {"cut_archive_power", &FaultInjector::cut_archive_power});
     add_kind(1, {"replace_node", &FaultInjector::replace_node});
   }
-  if (!scenario.machine_names.empty()) {
+  if (!scenario.machine_names.empty() || scenario.zone_count > 0) {
     add_kind(3, {"kill_machine", &FaultInjector::kill_machine});
     add_kind(3, {"pause_machine", &FaultInjector::pause_machine});
     add_kind(3, {"cut_machine_power", &FaultInjector::cut_machine_power});
@@ -198,7 +198,7 @@ void FaultInjector::fill_disk(Host& host, Duration duration) {
 bool FaultInjector::may_damage_disk(const Host& host) const {
   if (host.role == NodeRole::kCoordinator && operator_.get_metadata_loss().is_recovering()) return false;
   return scenario_.exceeds_fault_model || std::ranges::none_of(hosts_, [&](const Host& peer) {
-           return peer.machine_name != host.machine_name && peer.role == host.role &&
+           return peer.get_failure_domain() != host.get_failure_domain() && peer.role == host.role &&
                   peer.disk_damage != DiskDamage::kNone;
          });
 }

@@ -9,7 +9,7 @@
 namespace storylog::simulation {
 
 // Injects overlapping faults, of a random subset of kinds, each of which heals by itself. Unless the scenario exceeds
-// the fault model, the damaged disks of each role are on one machine.
+// the fault model, the damaged disks of each role are in one failure domain.
 class FaultInjector {
  public:
   // Every host must have been started.
@@ -55,6 +55,7 @@ class FaultInjector {
   void reopen_partition(Host& host, Duration duration);
   void replace_node(Host& host, Duration duration);
 
+  // With zones, these faults strike the whole zone of `host`.
   std::vector<Host*> list_machine_hosts(const Host& host) const;
   void kill_machine(Host& host, Duration duration);
   void pause_machine(Host& host, Duration duration);

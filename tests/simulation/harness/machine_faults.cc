@@ -1,4 +1,4 @@
-// The faults of FaultInjector that strike all nodes of a machine at once.
+// The faults of FaultInjector that strike all nodes of a failure domain at once: a machine, or a zone.
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "simulation/harness/fault_injector.h"
@@ -8,7 +8,7 @@ namespace storylog::simulation {
 std::vector<Host*> FaultInjector::list_machine_hosts(const Host& host) const {
   std::vector<Host*> hosts;
   for (Host& peer : hosts_) {
-    if (peer.machine_name == host.machine_name) hosts.push_back(&peer);
+    if (peer.get_failure_domain() == host.get_failure_domain()) hosts.push_back(&peer);
   }
   return hosts;
 }
@@ -34,7 +34,7 @@ void FaultInjector::isolate_machine(Host& host, Duration duration) {
   std::vector<std::string> remote_names;
   if (random_.draw_bool()) remote_names.emplace_back(SimulatedMetadata::kMachineName);
   for (const Host& peer : hosts_) {
-    if (peer.role && peer.machine_name != host.machine_name) remote_names.push_back(peer.get_name());
+    if (peer.role && peer.get_failure_domain() != host.get_failure_domain()) remote_names.push_back(peer.get_name());
   }
   for (const Host* peer : list_machine_hosts(host)) {
     for (const std::string& remote_name : remote_names) {
@@ -54,7 +54,7 @@ bool FaultInjector::may_damage_machine(const Host& host) const {
 
 void FaultInjector::wipe_machine(Host& host, Duration duration) {
   if (!may_damage_machine(host)) return;
-  STORYLOG_COVER("fault.empty_machine");
+  host.zone.empty() ? STORYLOG_COVER("fault.empty_machine") : STORYLOG_COVER("fault.empty_zone");
   cut_machine_power(host, duration);
   for (Host* peer : list_machine_hosts(host)) {
     peer->disk_damage = std::max(peer->disk_damage, DiskDamage::kReplaced);
@@ -71,7 +71,7 @@ void FaultInjector::roll_back_machine(Host& host, Duration duration) {
   schedule_healing(duration, [this, &host, old_disks = std::move(old_disks)] {
     if (!may_damage_machine(host)) return;
     STORYLOG_COVER("fault.old_machine");
-    STORYLOG_LOG(kInfo, "rolling back the disks of machine={}", host.machine_name);
+    STORYLOG_LOG(kInfo, "rolling back the disks of {}", host.get_failure_domain());
     cut_machine_power(host, random_.draw_duration({0ms, 1s}));
     for (const auto& [peer, old_disk] : old_disks) {
       peer->disk_damage = std::max(peer->disk_damage, DiskDamage::kReplaced);

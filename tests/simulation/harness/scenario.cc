@@ -67,6 +67,15 @@ void draw_machines(SeededRandom& random, Scenario& scenario) {
   place_hosts(NodeRole::kCoordinator, scenario.coordinator_count, 0);
 }
 
+// A drain of a zone's only keeper would be a lasting problem. The replacement of a node still drains it.
+void draw_zones(SeededRandom& random, Scenario& scenario) {
+  scenario.zone_count = random.draw_choice<size_t>({3, 3, 3, 4});
+  scenario.keeper_count = random.draw_integer(scenario.zone_count + 1, 7);
+  if (scenario.merger_count > 0) scenario.merger_count = random.draw_integer(2, 5);
+  scenario.coordinator_count = random.draw_integer(1, 4);
+  scenario.has_drains = false;
+}
+
 void add_stories(Scenario& scenario, size_t story_count) {
   for (size_t index = 0; index < story_count; ++index) scenario.stories.push_back(fmt::format("alpha/extra-{}", index));
 }
@@ -137,6 +146,7 @@ Scenario draw_scenario(SeededRandom& random) {
   if (scenario.node_options.coordinator.acceptance_window == 0s && random.draw_bool(0.8))
     scenario.supplied_timestamp_delay = random.draw_duration({0s, scenario.fault_phase_duration * 3 / 2});
   scenario.has_leases = random.draw_bool();
+  if (scenario.machine_names.empty() && random.draw_bool(0.3)) draw_zones(random, scenario);
   return scenario;
 }
 

@@ -24,6 +24,7 @@ struct Scenario {
   double keeper_utilization = 0;                     // What keepers report without a fault. It selects the tick.
   std::map<std::string, std::string> machine_names;  // By host name. Any other host has a machine of its own.
   bool has_machine_labels = false;                   // Otherwise only the boot id identifies a machine.
+  size_t zone_count = 0;  // The nodes of each role take the zones in turn. Excludes `machine_names`.
 
   std::vector<std::string> stories;
   std::string temporary_story;        // The element of `stories` that may be deleted, or that may expire. May be empty.

@@ -33,8 +33,9 @@ SimulatedCluster::~SimulatedCluster() {
   for (Host& host : hosts_) host.machine.kill_processes(0);
 }
 
-void SimulatedCluster::start_host(std::optional<NodeRole> role, const Host* neighbor) {
+void SimulatedCluster::start_host(std::optional<NodeRole> role, const Host* neighbor, const std::string& zone) {
   add_hosts(role, 1);
+  if (!zone.empty()) hosts_.back().zone = zone;
   if (neighbor != nullptr) {
     hosts_.back().machine_name = neighbor->machine_name;
     hosts_.back().boot_count = neighbor->boot_count;
@@ -55,6 +56,7 @@ void SimulatedCluster::add_hosts(std::optional<NodeRole> role, size_t host_count
     hosts_.push_back({.machine = machine,
                       .role = role,
                       .machine_name = shared != scenario_.machine_names.end() ? shared->second : machine.get_name(),
+                      .zone = role && scenario_.zone_count > 0 ? fmt::format("zone-{}", index % scenario_.zone_count) : "",
                       .restart_time = simulator_.get_time() + random.draw_duration({0ms, 200ms})});
   }
 }
@@ -98,6 +100,7 @@ void SimulatedCluster::start_process(Host& host) {
   NodeOptions options = scenario_.node_options;
   options.role = *host.role;
   options.name = host.get_name();
+  options.zone = host.zone;
   options.boot_id = fmt::format("{}/{}", host.machine_name, host.boot_count);
   if (scenario_.has_machine_labels) options.machine = host.machine_name;
   options.keeper.claim_load_observer = std::bind_front(&ClaimLoadChecker::record_load, &workload_.claim_loads);

@@ -20,6 +20,7 @@ struct Host {
   SimulatedMachine& machine;
   std::optional<NodeRole> role;  // Absent for a client.
   std::string machine_name;
+  std::string zone;  // Empty for a client, and without zones.
   size_t boot_count = 0;  // Equal on all hosts of a machine.
   SimulatedProcess* process = nullptr;
   SimulatedClient* client = nullptr;  // Valid while `process` is alive.
@@ -29,6 +30,8 @@ struct Host {
   DiskFaults healthy_disk = machine.get_disk().get_faults();
 
   const std::string& get_name() const { return machine.get_name(); }
+  // Returns the name of what may fail as a whole.
+  const std::string& get_failure_domain() const { return zone.empty() ? machine_name : zone; }
 };
 
 // Runs the production nodes and the clients of a scenario, and restarts each process that ends.
@@ -42,7 +45,8 @@ class SimulatedCluster {
   Host& get_host(const std::string& name) { return *std::ranges::find(hosts_, name, &Host::get_name); }
   WorkloadState& get_workload() { return workload_; }
   // Adds a host and starts its process at once. It shares the machine of `neighbor`, if there is one.
-  void start_host(std::optional<NodeRole> role, const Host* neighbor = nullptr);
+  // An empty `zone` selects the next in turn.
+  void start_host(std::optional<NodeRole> role, const Host* neighbor = nullptr, const std::string& zone = "");
   // While set, no node that has ended is restarted.
   void suspend_node_starts(bool is_suspended) { are_node_starts_suspended_ = is_suspended; }
   const std::vector<Address>& get_coordinators() const { return coordinators_; }

@@ -23,13 +23,21 @@ SimulationReport run_simulation(uint64_t seed) {
 
 Simulation::Simulation(Simulator& simulator, Scenario scenario)
     : simulator_(simulator), scenario_(std::move(scenario)), cluster_(simulator_, scenario_, workload_) {
-  STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={}", scenario_.keeper_count,
-               scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive);
+  STORYLOG_LOG(kInfo, "keepers={} coordinators={} mergers={} archive={} zones={}", scenario_.keeper_count,
+               scenario_.coordinator_count, scenario_.merger_count, scenario_.has_archive, scenario_.zone_count);
   if (scenario_.retention && !scenario_.temporary_story.empty())
     cutoff_checker_.emplace(simulator_, cluster_, scenario_.temporary_story);
 }
 
 Result<void> Simulation::run_all_phases() {
+  if (scenario_.zone_count > 0) {
+    // A zone is a failure domain only once its nodes have registered, and the cluster is healthy.
+    const auto is_registered = [this](const Host& host) {
+      return !host.role || simulator_.get_metadata().get_key(make_node_key(host.get_name()));
+    };
+    simulator_.run_until([&] { return std::ranges::all_of(cluster_.get_hosts(), is_registered); }, kRecoveryTimeout);
+    if (Result<void> repaired = wait_for_repair(); !repaired) return repaired;
+  }
   run_fault_phase();
   if (scenario_.exceeds_fault_model) return recover_from_loss();
   for (size_t index = 1; index < scenario_.fault_phase_count; ++index) {

@@ -107,6 +107,67 @@ TEST_F(PartitionPlannerTest, SpreadsHomesOverZonesThatStartOneAfterAnother) {
   expect_distinct_homes(&NodeRecord::zone);
 }
 
+TEST_F(PartitionPlannerTest, FewPairsOfKeepersShareAPartition) {
+  for (const int zone_count : {0, 3}) {
+    get_view() = {};
+    for (int index = 0; index < 24; ++index)
+      add_keeper(index, zone_count == 0 ? "" : fmt::format("zone-{}", index % zone_count));
+    apply_all_plans();
+    expect_balanced_placement(24);
+    for (const auto& [name, keeper] : count_usage()) EXPECT_THAT(keeper.peers, SizeIs(2)) << name;
+  }
+}
+
+TEST_F(PartitionPlannerTest, SeparatesZonesOfAnySize) {
+  for (int index = 0; index < 21; ++index) add_keeper(index, index == 0 ? "small" : fmt::format("zone-{}", index % 2));
+  apply_all_plans();
+  expect_distinct_homes(&NodeRecord::zone);
+  for (const auto& [id, partition] : get_view().partitions) {
+    EXPECT_EQ(partition.failure_domain, FailureDomain::kZone);
+    std::set<std::string> spare_zones;
+    for (const NodeEndpoint& spare : partition.spares) spare_zones.insert(get_view().nodes[spare.name].status.node.zone);
+    EXPECT_THAT(spare_zones, SizeIs(2)) << "the small zone has no further keeper";
+  }
+}
+
+TEST_F(PartitionPlannerTest, MovesHomesOnceAllKeepersHaveZones) {
+  start_keepers(12);
+  for (int index = 0; index < 12; ++index) {
+    for (const auto& [id, partition] : get_view().partitions)
+      EXPECT_EQ(partition.failure_domain, FailureDomain::kMachine);
+    get_keeper(index).status.node.zone = fmt::format("zone-{}", index / 4);
+    apply_all_plans();
+  }
+  expect_distinct_homes(&NodeRecord::zone);
+  expect_balanced_placement(12, 4);
+  for (const auto& [id, partition] : get_view().partitions) EXPECT_EQ(partition.failure_domain, FailureDomain::kZone);
+}
+
+TEST_F(PartitionPlannerTest, OverloadedKeeperOfANewZoneGetsNoFurtherPartition) {
+  for (int index = 0; index < 12; ++index) add_keeper(index, fmt::format("zone-{}", index % 2));
+  apply_all_plans();
+  add_keeper(12, "new");
+  get_keeper(12).averages.utilization = 0.9;
+  apply_all_plans();
+  EXPECT_EQ(count_usage()[get_name(12)].home_count, 3);
+  get_keeper(12).averages.utilization = 0.5;
+  apply_all_plans();
+  expect_distinct_homes(&NodeRecord::zone);
+}
+
+TEST_F(PartitionPlannerTest, KeepsTheHomesOfAnAbsentZoneUnlessThereIsAFourth) {
+  for (const int zone_count : {3, 4}) {
+    get_view() = {};
+    for (int index = 0; index < 12; ++index) add_keeper(index, fmt::format("zone-{}", index % zone_count));
+    apply_all_plans();
+    for (int index = 0; index < 12; index += zone_count) stop_keeper(index, 1h);
+    activate_epochs();
+    apply_all_plans();
+    expect_distinct_homes(&NodeRecord::zone);
+    EXPECT_EQ(count_usage().contains(get_name(0)), zone_count == 3);
+  }
+}
+
 TEST_F(PartitionPlannerTest, CreatesNothingOnOneMachine) {
   for (int index = 0; index < 3; ++index) add_keeper(index, "", "machine");
   EXPECT_THAT(plan_changes(), IsEmpty());

@@ -1,0 +1,92 @@
+#include "coordinator/cluster/zone_checks.h"
+
+#include <gmock/gmock.h>
+
+#include "unit/coordinator/cluster_view_builder.h"
+
+namespace storylog {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class ZoneChecksTest : public testing::Test, public ClusterViewBuilder {
+ protected:
+  // `zones` has one letter for each keeper, or a space for none.
+  void start_zones(std::string_view zones) {
+    for (int index = 0; index < std::ssize(zones); ++index)
+      add_keeper(index, std::string(zones[index] == ' ' ? 0 : 1, zones[index]));
+    apply_all_plans();
+  }
+
+  void add_node(NodeRole role, const std::string& zone) {
+    const std::string name = fmt::format("node-{}", get_view().nodes.size());
+    get_view().nodes[name].status.node = {.name = name, .address = name + ":1", .role = role, .zone = zone};
+  }
+
+  ZoneAssessment assess_cluster() { return assess_zones(get_view(), options_, etcd_member_count_); }
+
+  void expect_problem(const std::string& text) {
+    EXPECT_THAT(assess_cluster().problems, ElementsAre(HasSubstr(text)));
+    EXPECT_FALSE(assess_cluster().tolerates_zone_loss);
+  }
+
+  void expect_no_problem(bool tolerates_zone_loss) {
+    EXPECT_THAT(assess_cluster().problems, testing::IsEmpty());
+    EXPECT_EQ(assess_cluster().tolerates_zone_loss, tolerates_zone_loss);
+  }
+
+  CoordinatorOptions options_;
+  size_t etcd_member_count_ = 3;
+};
+
+TEST_F(ZoneChecksTest, ReportsLabelsThatPromiseTooMuch) {
+  start_zones("   ");
+  expect_no_problem(false);
+  start_zones("aaa");
+  expect_problem("need 3 zones, and have 1");
+  start_zones("aab");
+  expect_problem("need 3 zones, and have 2");
+  start_zones("abc ");
+  expect_problem("such as keeper-3, have no node.zone");
+  start_zones("abca");
+  expect_no_problem(true);
+}
+
+TEST_F(ZoneChecksTest, ReportsPartitionsUntilTheyHaveMoved) {
+  start_zones("aabb");
+  add_keeper(4, "c");
+  expect_problem("4 partitions are not in three zones");
+  apply_all_plans();
+  expect_no_problem(true);
+}
+
+TEST_F(ZoneChecksTest, ReportsARoleInOneZone) {
+  start_zones("abc");
+  for (const NodeRole role : {NodeRole::kMerger, NodeRole::kCoordinator}) {
+    add_node(role, "a");
+    expect_no_problem(false);
+    add_node(role, "a");
+    expect_problem(fmt::format("all {}s are in zone \"a\"", get_role_name(role)));
+    add_node(role, "b");
+    expect_no_problem(true);
+  }
+}
+
+TEST_F(ZoneChecksTest, ReportsAZoneWithHalfOfEtcd) {
+  start_zones("abca");
+  options_.etcd_endpoints = {"keeper-0:2379", "keeper-1:2379", "keeper-3:2379"};
+  expect_problem("etcd loses its quorum with zone \"a\", which has 2 of its 3 members");
+  options_.etcd_zones = {"a", "b", "elsewhere"};
+  expect_no_problem(true);
+  etcd_member_count_ = 4;
+  expect_problem("etcd.zones has 3 elements, but etcd has 4 voting members");
+  options_.etcd_zones.emplace_back("b");
+  expect_problem("zone \"b\", which has 2 of its 4 members");
+  etcd_member_count_ = 1;
+  options_.etcd_zones = {"a"};
+  expect_no_problem(false);
+}
+
+}  // namespace
+}  // namespace storylog

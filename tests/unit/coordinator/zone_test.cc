@@ -1,0 +1,252 @@
+// Production nodes with default settings in three zones, which lose one under load.
+#include <list>
+
+#include "client/read/range_reader.h"
+#include "client/write/story_writer.h"
+#include "metadata/keys.h"
+#include "runtime/periodic_timer.h"
+#include "unit/coordinator/cluster_fixture.h"
+
+namespace storylog {
+namespace {
+
+using simulation::Host;
+
+// A client that appends an event with a chosen id every 20 ms, and another that follows the story.
+class FinalityMeter {
+ public:
+  FinalityMeter(Simulator& simulator, const std::vector<Address>& coordinators, const std::string& story, int index)
+      : simulator_(simulator),
+        process_(simulator.start_process(fmt::format("writer-{}", index))),
+        writer_session_(process_, coordinators),
+        reader_session_(simulator.start_process(fmt::format("reader-{}", index)), coordinators),
+        writer_(writer_session_, story, {}),
+        reader_(reader_session_, {story}, FollowOptions{.start = Now{}}) {
+    request_batch();
+  }
+
+  void start_appends() {
+    timer_.emplace(process_, 20ms, [this] {
+      const std::string id = fmt::format("{:016x}", process_.generate_random());
+      pending_events_[id] = simulator_.get_time();
+      operation_ids_.push_back(id);
+      writer_.append_event({.payload = "payload", .operation_id = id},
+                           [](const AppendResult& result) { EXPECT_TRUE(result) << result.error().message; });
+    });
+  }
+  void stop_appends() { timer_.reset(); }
+
+  const std::vector<std::string>& get_operation_ids() const { return operation_ids_; }
+  Duration get_longest_delay() const {
+    Duration delay = longest_delay_;
+    for (const auto& [id, append_time] : pending_events_) delay = std::max(delay, simulator_.get_time() - append_time);
+    return delay;
+  }
+
+ private:
+  void request_batch() {
+    reader_.read_batch([this](const Result<EventBatch>& batch) {
+      ASSERT_TRUE(batch) << batch.error().message;
+      for (const Event& event : batch->events) {
+        const auto pending = pending_events_.extract(std::string(event.operation_id));
+        ASSERT_TRUE(pending) << event.operation_id;
+        longest_delay_ = std::max(longest_delay_, simulator_.get_time() - pending.mapped());
+      }
+      request_batch();
+    });
+  }
+
+  Simulator& simulator_;
+  SimulatedProcess& process_;
+  Session writer_session_;
+  Session reader_session_;
+  StoryWriter writer_;
+  RangeReader reader_;
+  std::optional<PeriodicTimer> timer_;
+  std::map<std::string, Timestamp> pending_events_;
+  std::vector<std::string> operation_ids_;
+  Duration longest_delay_{};
+};
+
+class ZoneTest : public ClusterFixture {
+ protected:
+  static constexpr int kStoryCount = 9;
+
+  void start_zones(size_t zone_count) {
+    scenario_.zone_count = zone_count;
+    scenario_.merger_count = 6;
+    scenario_.has_archive = true;
+    start_cluster(6, 3);
+    ASSERT_TRUE(wait_for_tolerance(zone_count > 0 ? "zone" : "machine"));
+  }
+
+  bool wait_for_tolerance(std::string_view expected) {
+    return wait_until([&] { return call_coordinator(GetClusterStatusRequest{})->tolerated_failure == expected; }, 90s);
+  }
+
+  static std::string get_story(int index) { return fmt::format("lab/{}", index); }
+
+  // Runs until the stories have merged events, so that new ids need the id index.
+  void start_load() {
+    for (int index = 0; index < kStoryCount; ++index) {
+      ASSERT_THAT(append_event(get_story(index), "first"), Succeeds());
+      simulator_.run_for(100ms);
+      meters_.emplace_back(simulator_, cluster_->get_coordinators(), get_story(index), index);
+    }
+    simulator_.run_for(500ms);
+    for (FinalityMeter& meter : meters_) meter.start_appends();
+    simulator_.run_for(12s);
+  }
+
+  Duration get_longest_delay() const {
+    Duration delay{};
+    for (const FinalityMeter& meter : meters_) delay = std::max(delay, meter.get_longest_delay());
+    return delay;
+  }
+
+  void expect_every_event() {
+    for (FinalityMeter& meter : meters_) meter.stop_appends();
+    simulator_.run_for(1s);
+    int index = 0;
+    for (const FinalityMeter& meter : meters_) {
+      std::vector<std::string> expected = meter.get_operation_ids();
+      expected.insert(expected.begin(), "first");
+      expect_operation_ids(get_story(index++), expected);
+    }
+  }
+
+  std::vector<Host*> list_hosts(const std::string& zone) {
+    std::vector<Host*> hosts;
+    for (Host& host : cluster_->get_hosts()) {
+      if (host.zone == zone) hosts.push_back(&host);
+    }
+    return hosts;
+  }
+
+  void destroy_zone(const std::string& zone, Duration outage) {
+    for (Host* host : list_hosts(zone)) {
+      host->machine.cut_power();
+      host->machine.get_disk().wipe();
+      host->restart_time = simulator_.get_time() + outage;
+    }
+  }
+
+  // Clients still reach the zone.
+  void cut_off_zone(const std::string& zone, bool reaches_etcd) {
+    std::vector<std::string> remote_names;
+    if (!reaches_etcd) remote_names.emplace_back(SimulatedMetadata::kMachineName);
+    for (const Host& host : cluster_->get_hosts()) {
+      if (host.zone != zone) remote_names.push_back(host.get_name());
+    }
+    for (const Host* host : list_hosts(zone)) {
+      for (const std::string& name : remote_names) {
+        simulator_.get_network().cut_link(host->get_name(), name);
+        simulator_.get_network().cut_link(name, host->get_name());
+      }
+    }
+  }
+
+  // The longest first round of an election with the documented timeout.
+  void elect_etcd_leader() {
+    simulator_.get_metadata().get_faults().is_stalled = true;
+    simulator_.run_for(500ms);
+    simulator_.get_metadata().get_faults().is_stalled = false;
+  }
+
+  void expect_members_in_distinct_zones() {
+    for (const KeyValue& entry : simulator_.get_metadata().list_keys(std::string(kPartitionPrefix)).entries) {
+      const Result<PartitionRecord> partition = deserialize_versioned<PartitionRecord>(entry.value);
+      std::set<std::string> zones;
+      for (const EpochMember& member : partition->epochs.back().members)
+        EXPECT_TRUE(zones.insert(cluster_->get_host(member.node.name).zone).second) << entry.key;
+    }
+  }
+
+  std::list<FinalityMeter> meters_;
+};
+
+class ZoneLossTest : public ZoneTest, public testing::WithParamInterface<std::string> {
+ protected:
+  void SetUp() override {
+    start_zones(3);
+    start_load();
+  }
+
+  void expect_short_delays() {
+    simulator_.run_for(12s);
+    EXPECT_LT(get_longest_delay() / 1ms, 1000);
+    RecordProperty("longest_delay_ms", std::to_string(get_longest_delay() / 1ms));
+    expect_members_in_distinct_zones();
+    expect_every_event();
+  }
+};
+
+TEST_P(ZoneLossTest, EventsBecomeFinalWithinASecondOfALossOfDisksAndEtcdsLeader) {
+  destroy_zone(GetParam(), 20s);
+  elect_etcd_leader();
+  expect_short_delays();
+  EXPECT_EQ(call_coordinator(GetClusterStatusRequest{})->tolerated_failure, "none");
+  EXPECT_TRUE(wait_for_tolerance("zone"));
+}
+
+TEST_P(ZoneLossTest, EventsBecomeFinalWithinASecondOfAPause) {
+  for (Host* host : list_hosts(GetParam())) host->process->pause();
+  elect_etcd_leader();
+  expect_short_delays();
+}
+
+TEST_P(ZoneLossTest, EventsBecomeFinalWithinASecondIfOnlyClientsReachTheZone) {
+  cut_off_zone(GetParam(), false);
+  elect_etcd_leader();
+  expect_short_delays();
+}
+
+// Its two keepers could form an epoch by themselves, whose events would be lost with the zone.
+TEST_P(ZoneLossTest, ZoneThatReachesOnlyClientsAndEtcdAcknowledgesNothing) {
+  cut_off_zone(GetParam(), true);
+  simulator_.run_for(8s);
+  expect_members_in_distinct_zones();
+  destroy_zone(GetParam(), 1000h);
+  expect_short_delays();
+}
+
+TEST_P(ZoneLossTest, StoriesAreCreatedWithoutTheZone) {
+  destroy_zone(GetParam(), 1000h);
+  const Timestamp start_time = simulator_.get_time();
+  for (int index = 0; index < 6; ++index) ASSERT_THAT(append_event(fmt::format("new/{}", index), "first"), Succeeds());
+  RecordProperty("creation_ms", std::to_string((simulator_.get_time() - start_time) / 1ms));
+  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 3000);
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, ZoneLossTest, testing::Values("zone-0", "zone-1", "zone-2"));
+
+TEST_F(ZoneTest, SpareReplacesAKeeperThatFailsWhileAZoneIsDown) {
+  start_zones(3);
+  start_load();
+  destroy_zone("zone-0", 1000h);
+  simulator_.run_for(3s);
+  stop_node("keeper-1");
+  simulator_.run_for(3s);
+  EXPECT_LT(get_longest_delay() / 1ms, 1000);
+  expect_members_in_distinct_zones();
+  expect_every_event();
+}
+
+TEST_F(ZoneTest, ClusterMovesItsCopiesOnceItsNodesHaveZones) {
+  start_zones(0);
+  start_load();
+  for (Host& host : cluster_->get_hosts()) {
+    // Neighbors, which have shared partitions and files so far.
+    const int index = host.get_name().back() - '0';
+    host.zone = fmt::format("zone-{}", host.role == NodeRole::kCoordinator ? index : index / 2);
+    stop_node(host.get_name(), 0s);
+    simulator_.run_for(1s);
+  }
+  ASSERT_TRUE(wait_for_tolerance("zone"));
+  destroy_zone("zone-0", 1000h);
+  simulator_.run_for(3s);
+  expect_every_event();
+}
+
+}  // namespace
+}  // namespace storylog
