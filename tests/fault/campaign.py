@@ -2,7 +2,7 @@
 
 Each round uses a new cluster whose size and settings are random, and deletes it if it passes. The first round that
 fails ends the campaign and keeps its histories and logs. Round N uses the seed SEED + N. With an odd seed, the nodes
-share machines that fail together.
+share machines that fail together. With a multiple of 4, they are in three zones that do.
 """
 
 import argparse
@@ -46,7 +46,7 @@ def print_step(*words):
 
 
 class RandomFaults:
-    """Stays within the fault model: one machine's damaged disks are repaired before the next ones are damaged."""
+    """Stays within the fault model: one domain's damaged disks are repaired before the next ones are damaged."""
 
     def __init__(self, generator, load, network):
         self.generator = generator
@@ -56,6 +56,7 @@ class RandomFaults:
         self.keepers = self.cluster.list_node_names("keeper")
         self.storage_nodes = self.keepers + self.cluster.list_node_names("merger")
         self.servers = self.storage_nodes + self.cluster.list_node_names("coordinator")
+        self.has_shared_domains = self.cluster.machines or self.cluster.list_zone_nodes("zone-0")
 
     def inject_fault(self, selected_names):
         """`selected_names` limits the choice to the methods with those names, unless it is empty."""
@@ -68,8 +69,8 @@ class RandomFaults:
             self.overload_http_port: 1,
             self.damage_disk: 3,
             self.damage_log_end: 2,
-            self.fail_machine: 4 if self.cluster.machines else 0,
-            self.replace_machine_disks: 2 if self.cluster.machines else 0,
+            self.fail_machine: 4 if self.has_shared_domains else 0,
+            self.replace_machine_disks: 2 if self.has_shared_domains else 0,
             self.reshard_stories: 3,
             self.fail_id_owner: 5,
             self.fail_id_holders: 3,
@@ -337,6 +338,8 @@ def run_round(directory, seed, duration_seconds, events_per_second, fault_names,
         "etcd_members": generator.choice([1, 1, 3]),
     }
     machines = draw_machines(generator, node_counts) if seed % 2 else {}
+    if seed % 4 == 0:
+        node_counts |= {"zones": 3, "mergers": generator.randint(3, 4), "coordinators": 3, "etcd_members": 3}
     print_step(f"round with seed {seed} in {directory}:", node_counts, settings, machines)
     with run_fault_cluster(directory, settings, machines=machines, **node_counts) as cluster:
         if network:

@@ -1,6 +1,7 @@
 """A local cluster whose processes, clocks and disks can be made to fail."""
 
 import contextlib
+import json
 import os
 import shutil
 import signal
@@ -11,6 +12,7 @@ from pathlib import Path
 
 from support.cli import REPOSITORY_ROOT, run_storylog
 from support.cluster import LocalCluster, run_cluster
+from support.etcd import EtcdOperator
 from support.waiting import wait_until
 
 TEST_BINARY_DIRECTORY = REPOSITORY_ROOT / "build/release/test_bin"
@@ -70,8 +72,21 @@ class FaultCluster(LocalCluster):
         return [node["name"] for node in self.list_nodes(role)]
 
     def list_machine_nodes(self, name):
-        """Returns the nodes that share the machine of the node `name`, including it."""
+        """Returns the nodes that share the machine of the node `name`, including it, or the servers of its zone."""
+        if zone := self.get_node(name).get("zone"):
+            return [other for other in self.list_zone_nodes(zone) if not other.startswith("etcd")]
         return [other for other, label in self.machines.items() if label == self.machines.get(name)] or [name]
+
+    def list_zone_nodes(self, zone):
+        return [node["name"] for node in self.list_nodes() if node.get("zone") == zone]
+
+    def find_etcd_leader(self):
+        etcd = EtcdOperator(self)
+        for name in etcd.members:
+            [member] = json.loads(etcd.run_etcdctl("endpoint", "status", "--write-out=json", name=name))
+            if member["Status"]["header"]["member_id"] == member["Status"].get("leader"):
+                return name
+        return None
 
     def get_data_directory(self, name):
         return Path(self.get_node(name)["data_directory"])

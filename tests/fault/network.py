@@ -38,10 +38,10 @@ class PrivateNetwork:
         call_libc("setns", self.original_namespace, CLONE_NEWNET)
         os.close(self.original_namespace)
 
-    def attach_cluster(self, cluster):
-        """Restarts each keeper with its own group id, by which the rules recognize its connections."""
+    def attach_cluster(self, cluster, role="keeper"):
+        """Restarts each node of `role`, or of all, with a group id by which the rules recognize its connections."""
         self.cluster = cluster
-        for group_id, name in enumerate(cluster.list_node_names("keeper"), FIRST_GROUP_ID):
+        for group_id, name in enumerate(cluster.list_node_names(role), FIRST_GROUP_ID):
             cluster.group_ids[name] = group_id
             cluster.restart_node(name)
 
@@ -63,6 +63,16 @@ class PrivateNetwork:
         keepers = self.cluster.group_ids
         return self.keep_requests_dropped(
             *(link for link in itertools.product(keepers, keepers) if (link[0] in names) != (link[1] in names))
+        )
+
+    def keep_cut_off(self, names):
+        """Cuts the nodes `names` off from all others, but not from clients. Requires that all nodes are attached."""
+        ports = {name: int(get_port(self.cluster, name)) for name in self.cluster.group_ids}
+        return self.keep_packets_dropped(
+            f"meta skgid {group_id} tcp dport {port}-{port + 1}"
+            for source, group_id in self.cluster.group_ids.items()
+            for destination, port in ports.items()
+            if (source in names) != (destination in names)
         )
 
     def keep_client_link_broken(self, name):

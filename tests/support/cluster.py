@@ -63,7 +63,7 @@ class LocalCluster:
         wait_until(lambda: (self.run_client_command("story", "describe", story).record[watermark] or "") > timestamp)
 
     def start_nodes(self, settings=None, is_secure=False, machines=None, **node_counts):
-        """`machines` has labels by name. `node_counts` may have keepers, mergers, coordinators and etcd_members."""
+        """`machines` has labels by name. `node_counts` has keepers, mergers, coordinators, etcd_members, zones."""
         self.machines = machines or {}
         arguments = [f"--{name.replace('_', '-')}={count}" for name, count in node_counts.items()]
         arguments += [f"--set={key}={value}" for key, value in (settings or {}).items()]

@@ -59,6 +59,7 @@ function renderSummary(status) {
     "Live keepers": formatRole(status.keepers),
     "Live mergers": formatRole(status.mergers),
     "Live coordinators": formatRole(status.coordinators),
+    "Tolerated failure": status.tolerated_failure,
     "Largest clock error": status.max_clock_error,
     Balancer: status.balancer ?? "none",
   };

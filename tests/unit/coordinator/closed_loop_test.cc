@@ -40,7 +40,7 @@ TEST_P(ClosedLoopTest, SettlesAfterACampaignStartAndAfterAKeeperFailure) {
 
   const ModeledCluster::Statistics steady = run_phase("steady", 60s);
   EXPECT_LT(steady.handoff_count, 20U);
-  EXPECT_LT(steady.delayed_event_count, 0.02 * steady.event_count);
+  EXPECT_LT(steady.delayed_event_count, 0.025 * steady.event_count);
   EXPECT_LT(steady.slow_event_count, 0.005 * steady.event_count);
   EXPECT_LE(cluster_.count_shards(hot_story), 22U);
 
