@@ -131,7 +131,7 @@ Result<void> write_cluster_definition(const std::string& path, const ClusterDefi
   const json::object document{{"format_version", kFormatVersion},
                               {"nodes", nodes},
                               {"secure", definition.is_secure},
-{"zone_count", definition.zone_count},
+                              {"zone_count", definition.zone_count},
                               {"settings", json::value_from(definition.settings)}};
   LinuxFileSystem file_system;
   return write_file_atomically(file_system, path, json::serialize(document) + '\n');

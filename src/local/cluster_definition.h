@@ -29,7 +29,7 @@ struct LocalNode {
 struct ClusterDefinition {
   std::vector<LocalNode> nodes;  // In port order. The first is a coordinator.
   std::map<std::string, std::string> settings;
-  bool is_secure = false;  // Whether the nodes require TLS and tokens. etcd always requires TLS.
+  bool is_secure = false;   // Whether the nodes require TLS and tokens. etcd always requires TLS.
   uint64_t zone_count = 0;  // The nodes of each role take the zones in turn. Zero for no zones.
 
   // Returns an empty string without zones.

@@ -11,8 +11,8 @@
 #include "local/credentials.h"
 #include "local/node_commands.h"
 #include "local/readiness.h"
-#include "node/data_directory.h"
 #include "metadata/placement.h"
+#include "node/data_directory.h"
 #include "runtime/linux/linux_file_system.h"
 #include "server/recovery_command.h"
 
@@ -230,7 +230,8 @@ Result<LocalClusterStatus> LocalCluster::get_status() const {
                             .http_endpoint = (definition->is_secure ? "https://" : "http://") +
                                              make_loopback_address(definition->nodes.front().port + 1)};
   for (const LocalNode& node : definition->nodes) {
-    status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node), definition->get_zone(node)});
+    status.nodes.push_back({node, supervisor_.get_process(node).find_pid(), get_data_directory(directory_, node),
+                            definition->get_zone(node)});
   }
   if (definition->is_secure) status.admin_credentials = get_admin_credentials(directory_);
   return status;
@@ -277,8 +278,8 @@ Result<void> LocalCluster::start_stopped_nodes(const ClusterDefinition& definiti
   if (result && definition.is_secure) result = create_admin_token(directory_, admitted);
   if (!result) {
     std::ignore = supervisor_.stop_nodes(nodes, kStopGracePeriod);
-    std::ignore =
-        write_cluster_definition(get_definition_path(), {definition.nodes, previous_settings, definition.is_secure, definition.zone_count});
+    std::ignore = write_cluster_definition(
+        get_definition_path(), {definition.nodes, previous_settings, definition.is_secure, definition.zone_count});
   }
   return result;
 }

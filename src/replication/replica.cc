@@ -2,8 +2,8 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
-#include "metadata/placement.h"
 #include "metadata/partition_route.h"
+#include "metadata/placement.h"
 #include "replication/log/entry_batch.h"
 
 namespace storylog {

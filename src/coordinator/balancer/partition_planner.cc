@@ -16,13 +16,13 @@ constexpr size_t kSpareCount = 2;
 
 // Placement costs. An optional change must lower their sum over the cluster, so the changes come to an end.
 // A partition on a keeper costs 1 for each one that it has already.
-constexpr int kNewPairCost = 2;  // Of two homes that share no other partition, and so can stop one more together.
+constexpr int kNewPairCost = 2;    // Of two homes that share no other partition, and so can stop one more together.
 constexpr int kImbalanceCost = 6;  // For each partition of a keeper beyond kHomeCount.
 constexpr int kSharedZoneCost = 21;
 constexpr int kSharedMachineCost = 56;  // Of a spare. Homes never share a machine.
 constexpr int kExcessPartitionCost = 700;
 constexpr int kSharedFailureDomainCost = 1'000'000;  // Replaces kSharedZoneCost if the failure domain is the zone.
-constexpr int kMaxPartitionsPerKeeper = 6;  // Each adds up to two peers.
+constexpr int kMaxPartitionsPerKeeper = 6;           // Each adds up to two peers.
 // While nodes are being added or relabelled, a zone may have too few keepers for a copy of every partition.
 constexpr double kMaxDestinationUtilization = 0.75;
 
@@ -90,7 +90,8 @@ void check_placement(const PartitionRecord& stored, const PartitionRecord& plann
 
 class PartitionPlanner {
  public:
-  PartitionPlanner(const ClusterView& view, Duration replace_after) : view_(view), domain_(select_failure_domain(view.list_node_records())) {
+  PartitionPlanner(const ClusterView& view, Duration replace_after)
+      : view_(view), domain_(select_failure_domain(view.list_node_records())) {
     for (const auto& [name, node] : view.nodes) {
       const NodeStatus& status = node.status;
       if (status.node.role != NodeRole::kKeeper) continue;
@@ -127,7 +128,8 @@ class PartitionPlanner {
       check_placement(stored, partition);
       if (update_addresses(partition) || partition.homes != stored.homes || partition.spares != stored.spares ||
           partition.replaceable_homes != stored.replaceable_homes || partition.lost_nodes != stored.lost_nodes ||
-          partition.accepted_loss_epoch != stored.accepted_loss_epoch || partition.failure_domain != stored.failure_domain) {
+          partition.accepted_loss_epoch != stored.accepted_loss_epoch ||
+          partition.failure_domain != stored.failure_domain) {
         changes.push_back(std::move(partition));
       }
     }

@@ -24,7 +24,8 @@ bool check_etcd(const NodeRecordList& nodes, const CoordinatorOptions& options, 
   std::vector<std::string> zones = options.etcd_zones;
   if (member_count == 0) member_count = zones.empty() ? options.etcd_endpoints.size() : zones.size();
   if (!zones.empty() && zones.size() != member_count) {
-    problems.push_back(fmt::format("etcd.zones has {} elements, but etcd has {} voting members", zones.size(), member_count));
+    problems.push_back(
+        fmt::format("etcd.zones has {} elements, but etcd has {} voting members", zones.size(), member_count));
     return false;
   }
   if (member_count == 1) return false;
@@ -61,8 +62,8 @@ bool is_in_three_zones(const ClusterView& view, const PartitionRecord& partition
 }
 
 void check_partitions(const ClusterView& view, std::vector<std::string>& problems) {
-  const auto count = std::ranges::count_if(view.partitions,
-                                           [&](const auto& entry) { return !is_in_three_zones(view, entry.second); });
+  const auto count =
+      std::ranges::count_if(view.partitions, [&](const auto& entry) { return !is_in_three_zones(view, entry.second); });
   if (count == 0) return;
   problems.push_back(fmt::format(
       "{} partitions are not in three zones yet; each zone needs active keepers that are not overloaded", count));
@@ -79,9 +80,10 @@ ZoneAssessment assess_zones(const ClusterView& view, const CoordinatorOptions& o
                          std::ranges::count_if(nodes, lacks_zone), (*node)->name)}};
   }
   if (const size_t zone_count = count_zones(nodes, NodeRole::kKeeper); zone_count < kMinZoneCount) {
-    return {{fmt::format("the loss of a zone would lose data: the keepers need {} zones, and have {}; add keepers in "
-                         "further zones, or remove node.zone from every node",
-                         kMinZoneCount, zone_count)}};
+    return {
+        {fmt::format("the loss of a zone would lose data: the keepers need {} zones, and have {}; add keepers in "
+                     "further zones, or remove node.zone from every node",
+                     kMinZoneCount, zone_count)}};
   }
   ZoneAssessment assessment;
   check_partitions(view, assessment.problems);

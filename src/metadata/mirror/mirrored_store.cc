@@ -79,7 +79,11 @@ class MirroredStore::Watch final : public MetadataWatch {
 };
 
 MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self)
-    : runtime_(runtime), store_(store), self_(std::move(self)), nodes_(runtime, store, kNodePrefix, [this](const NodeRecord*, const NodeRecord*) { failure_domain_.reset(); }), client_(runtime) {
+    : runtime_(runtime),
+      store_(store),
+      self_(std::move(self)),
+      nodes_(runtime, store, kNodePrefix, [this](const NodeRecord*, const NodeRecord*) { failure_domain_.reset(); }),
+      client_(runtime) {
   server.register_handler<ProtectRevisionRequest>(
       [this](const ProtectRevisionRequest& request, const Responder<EmptyReply>& responder) {
         if (is_protected(request.revision)) return responder.send_reply({});
@@ -168,7 +172,8 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
     round->last_error = fmt::format("{}: {}", node.name, reply.error().message);
   }
   if (!round->callback) return;
-  if (round->has_coordinator_copy && (!round->needs_two_domains || has_two_failure_domains(round->domain, round->copies))) {
+  if (round->has_coordinator_copy &&
+      (!round->needs_two_domains || has_two_failure_domains(round->domain, round->copies))) {
     protected_revision_ = std::max(protected_revision_, round->request.revision);
     return std::exchange(round->callback, nullptr)({});
   }
@@ -177,9 +182,9 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
   if (!round->pending_mirrors.empty()) return;
   // All candidates are down, and removing them is itself a change that needs a mirror.
   if (!round->has_slow_mirror) candidate_offset_ = round->candidate_offset + int64_t{kMaxCandidateCountPerGroup};
-  std::exchange(round->callback, nullptr)(
-      make_error(ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second {}: {}",
-                 round->request.revision, round->domain == FailureDomain::kZone ? "zone" : "machine", round->last_error));
+  std::exchange(round->callback, nullptr)(make_error(
+      ErrorCode::kUnavailable, "metadata revision={} is not saved by a coordinator and a second {}: {}",
+      round->request.revision, round->domain == FailureDomain::kZone ? "zone" : "machine", round->last_error));
 }
 
 // This node has its copy, so the only other mirror that was asked should follow soon.

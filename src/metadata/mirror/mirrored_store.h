@@ -13,9 +13,9 @@ namespace storylog {
 // A coordinator's view of the metadata.
 //
 // Invariant: a value that a read, a watch or a confirmed transaction has reported is protected: LocalMirrors in two
-// failure domains have it, one of them a coordinator's. One suffices only while no other machine is registered. Hence nothing
-// that a coordinator did or told a client rests on a change that `storylog recover` cannot find after the loss of a
-// domain. Transient keys are exempt, and so are the watches of the nodes and the partitions: their owners record
+// failure domains have it, one of them a coordinator's. One suffices only while no other machine is registered. Hence
+// nothing that a coordinator did or told a client rests on a change that `storylog recover` cannot find after the loss
+// of a domain. Transient keys are exempt, and so are the watches of the nodes and the partitions: their owners record
 // them, and neither liveness nor routes may wait for a disk.
 class MirroredStore final : public MetadataStore {
  public:

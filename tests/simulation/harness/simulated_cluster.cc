@@ -53,11 +53,12 @@ void SimulatedCluster::add_hosts(std::optional<NodeRole> role, size_t host_count
     machine.get_clock().set_rate(random.draw_real(0.9999, 1.0001));
     if (role == NodeRole::kMerger) machine.get_disk().get_faults().job_latency = scenario_.merger_job_latency;
     const auto shared = scenario_.machine_names.find(machine.get_name());
-    hosts_.push_back({.machine = machine,
-                      .role = role,
-                      .machine_name = shared != scenario_.machine_names.end() ? shared->second : machine.get_name(),
-                      .zone = role && scenario_.zone_count > 0 ? fmt::format("zone-{}", index % scenario_.zone_count) : "",
-                      .restart_time = simulator_.get_time() + random.draw_duration({0ms, 200ms})});
+    hosts_.push_back(
+        {.machine = machine,
+         .role = role,
+         .machine_name = shared != scenario_.machine_names.end() ? shared->second : machine.get_name(),
+         .zone = role && scenario_.zone_count > 0 ? fmt::format("zone-{}", index % scenario_.zone_count) : "",
+         .restart_time = simulator_.get_time() + random.draw_duration({0ms, 200ms})});
   }
 }
 

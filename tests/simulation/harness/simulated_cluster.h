@@ -20,7 +20,7 @@ struct Host {
   SimulatedMachine& machine;
   std::optional<NodeRole> role;  // Absent for a client.
   std::string machine_name;
-  std::string zone;  // Empty for a client, and without zones.
+  std::string zone;       // Empty for a client, and without zones.
   size_t boot_count = 0;  // Equal on all hosts of a machine.
   SimulatedProcess* process = nullptr;
   SimulatedClient* client = nullptr;  // Valid while `process` is alive.

@@ -125,7 +125,8 @@ TEST_F(PartitionPlannerTest, SeparatesZonesOfAnySize) {
   for (const auto& [id, partition] : get_view().partitions) {
     EXPECT_EQ(partition.failure_domain, FailureDomain::kZone);
     std::set<std::string> spare_zones;
-    for (const NodeEndpoint& spare : partition.spares) spare_zones.insert(get_view().nodes[spare.name].status.node.zone);
+    for (const NodeEndpoint& spare : partition.spares)
+      spare_zones.insert(get_view().nodes[spare.name].status.node.zone);
     EXPECT_THAT(spare_zones, SizeIs(2)) << "the small zone has no further keeper";
   }
 }

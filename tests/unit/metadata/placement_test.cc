@@ -16,8 +16,9 @@ class PlacementTest : public testing::Test {
   void add_nodes(NodeRole role, std::string_view zones) {
     for (const char zone : zones) {
       const std::string name = std::to_string(nodes_.size());
-      nodes_.push_back({.node = {.name = name, .role = role, .zone = std::string(zone == ' ' ? 0 : 1, zone), .machine = name},
-                        .is_live = true});
+      nodes_.push_back(
+          {.node = {.name = name, .role = role, .zone = std::string(zone == ' ' ? 0 : 1, zone), .machine = name},
+           .is_live = true});
     }
   }
 
