@@ -51,7 +51,8 @@ bool MergerDirectory::share_failure_domain(const std::vector<DiskId>& disks) con
   if (disks.size() != 2) return false;
   const NodeStatus* first = find_merger(disks.front());
   const NodeStatus* second = find_merger(disks.back());
-  return first != nullptr && second != nullptr && storylog::share_failure_domain(get_failure_domain(), first->node, second->node);
+  return first != nullptr && second != nullptr &&
+         storylog::share_failure_domain(get_failure_domain(), first->node, second->node);
 }
 
 bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
