@@ -10,4 +10,11 @@ struct CheckReadinessRequest {
   using Reply = EmptyReply;
 };
 
+// Served by a coordinator once its caches are loaded. It is kUnavailable while the coordinator is cut off from a
+// cluster that may work without it.
+struct CheckConnectivityRequest {
+  static constexpr MethodId kMethod = 210;
+  using Reply = EmptyReply;
+};
+
 }  // namespace storylog
