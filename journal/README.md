@@ -104,6 +104,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 ## Clients and packages
 
 - [client-writer](client-writer.md): Deadlines, retries and routing in the writer
+- [writer-queue](writer-queue.md): One queue in the writer
 - [client-cost](client-cost.md): What an event costs a client
 - [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage

@@ -113,8 +113,7 @@ struct ResentIdTest : ExpiringIdTest {
     EXPECT_TRUE(call_append({}));
     SimulatedNetwork& network = simulator.get_network();
     resending_writer.append_valid_event(
-        {kUnstamped, operation_id}, client::kNoIdHorizon, session.get_runtime().get_monotonic_time() + 100ms,
-        [](const AppendResult&) {}, true, std::nullopt);
+        {kUnstamped, operation_id}, client::kNoIdHorizon, 100ms, [](const AppendResult&) {});
     for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) network.cut_link(keeper, "writer");
     simulator.run_until([&] { return retry_horizon.has_value(); });
     network.heal_all();

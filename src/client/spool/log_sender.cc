@@ -34,7 +34,6 @@ LogSender::LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, Spo
       on_story_change_(std::move(on_story_change)),
       read_offset_(log.get_sent_offset()),
       retry_range_(log.get_attempted_range()),
-      deadline_group_(kAttemptTimeout),
       retry_timer_(session.get_runtime().create_timer()) {}
 
 uint64_t LogSender::get_send_limit() const {
@@ -45,14 +44,13 @@ uint64_t LogSender::get_send_limit() const {
 }
 
 void LogSender::send_events() {
-  if (retry_timer_->is_pending()) return;
+  if (retry_timer_->is_pending() || stop_cause_ || has_story_changed_) return;
   const uint64_t send_limit = get_send_limit();
   // A fixed end keeps a fast writer from occupying the loop with small reads.
   const uint64_t end_offset = std::min(
       {log_.get_end_offset(), send_limit, log_.get_sent_offset() + (has_result_ ? kMaxPendingBytes : kMaxProbeBytes)});
   while (read_offset_ < end_offset) {
-    const auto deadline = deadline_group_.try_join(session_.get_runtime().get_monotonic_time(), !chunks_.empty());
-    if (!deadline) return;
+    if (!chunks_.empty() && writer_->holds_events()) return;  // A held event would count as attempted.
     Result<SpoolChunk> chunk = log_.read_chunk(read_offset_, send_limit);
     if (!chunk) return schedule_retry(chunk.error());
     if (chunk->damaged_bytes > 0) {
@@ -62,7 +60,7 @@ void LogSender::send_events() {
     }
     if (!has_result_) truncate_chunk(*chunk, end_offset);
     read_offset_ = chunk->end_offset;
-    send_chunk(std::move(*chunk), *deadline);
+    send_chunk(std::move(*chunk));
   }
 }
 
@@ -71,9 +69,11 @@ void LogSender::flush_events() {
   if (writer_) writer_->flush_events();
 }
 
-void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
+void LogSender::send_chunk(SpoolChunk chunk) {
   if (!writer_) {
-    const StoryWriterOptions options{.waits_for_tick = true,
+    const StoryWriterOptions options{.timeout = kAttemptTimeout,
+.waits_for_tick = true,
+.shares_deadline = true,
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,
@@ -91,7 +91,6 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
       event.retry_horizon = std::min(event.retry_horizon, timestamp == kUnstamped ? pending.id_horizon : timestamp);
     }
   }
-  const TickTime tick_time = writer_->get_next_tick_time(kAttemptTimeout);
   for (size_t index = 0; index < pending.results.size(); ++index) {
     const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
       if (!result && !stop_cause_ && needs_resend(result.error().code))
@@ -101,7 +100,7 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
       schedule_report();
     };
     const SpooledEvent& event = pending.chunk.events[index];
-    writer_->append_valid_event(event.view, event.retry_horizon, deadline, on_result, false, tick_time);
+    writer_->append_valid_event(event.view, event.retry_horizon, kAttemptTimeout, on_result);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "client/spool/spool_log.h"
-#include "client/write/deadline_group.h"
 #include "client/write/story_writer.h"
 
 namespace storylog::client {
@@ -52,7 +51,7 @@ class LogSender {
   };
 
   uint64_t get_send_limit() const;
-  void send_chunk(SpoolChunk chunk, MonotonicTime deadline);
+  void send_chunk(SpoolChunk chunk);
   bool accept_attempt(Timestamp lowest_stamp);
   uint64_t find_attempted_offset() const;
   bool accept_story(StoryId story);
@@ -68,11 +67,10 @@ class LogSender {
   SpoolObserver& observer_;
   const Task on_story_change_;
   std::unique_ptr<StoryWriter> writer_;
-  std::optional<Error> stop_cause_;  // The error after which `writer_` cancelled its other appends.
+  std::optional<Error> stop_cause_;  // The error at which `writer_` stopped.
   std::deque<PendingChunk> chunks_;
   uint64_t read_offset_;
   AttemptedRange retry_range_;  // Before `writer_` was created.
-  DeadlineGroup deadline_group_;
   const std::unique_ptr<Timer> retry_timer_;
   bool has_result_ = false;  // `writer_` has obtained a final result.
   bool has_story_changed_ = false;

@@ -8,7 +8,6 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxSubmissionBytes = kMiB;
 // Approximates the bookkeeping of one event, so that empty events fill the buffer too.
 constexpr size_t kEventOverheadBytes = 256;
 // A writer whose submissions are further apart is unlikely to have an event at the next tick.
@@ -24,8 +23,7 @@ WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string s
       id_(loop_->allocate_object_id()),
       story_path_(std::move(story_path)),
       options_(std::move(options)),
-      waits_for_tick_(waits_for_tick),
-      deadline_group_(options_.timeout) {}
+      waits_for_tick_(waits_for_tick) {}
 
 WriteBuffer::~WriteBuffer() { loop_->release_object(id_); }
 
@@ -37,7 +35,7 @@ AddResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, Res
   if (auto usable = loop_->check_process(); !usable) return AddError{{usable.error()}, /*lists_own_event=*/false};
   const Result<void> valid = client::validate_append(event, timeout);
   const EventView view = client::make_event_view(event);
-  const size_t size_bytes = view.get_record_size() + kEventOverheadBytes;
+  const size_t size_bytes = client::get_batched_size(view);
 
   const std::lock_guard lock(mutex_);
   if (!std::holds_alternative<AppendCallback>(receiver)) {
@@ -45,16 +43,27 @@ AddResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, Res
       return AddError{earlier_result.error(), /*lists_own_event=*/false};
   }
   if (!valid) return AddError{client::make_unbuffered_error(event, valid.error())};
-  if (submissions_.empty() || submissions_.back().is_sealed || submissions_.back().size_bytes >= kMaxSubmissionBytes) {
-    if (auto opened = open_submission(); !opened) return AddError{client::make_unbuffered_error(event, opened.error())};
+  const auto accepts_event = [&](const Submission& last) {
+    return last.state != Submission::State::kSealed && last.timeout == timeout && last.batch.can_add_bytes(size_bytes);
+  };
+  if (submissions_.empty() || !accepts_event(submissions_.back())) {
+    if (auto opened = open_submission(timeout); !opened)
+      return AddError{client::make_unbuffered_error(event, opened.error())};
   }
   Submission& submission = submissions_.back();
-  submission.appends.push_back({std::move(receiver), timeout, client::get_retry_horizon(event)});
-  append_event_record(submission.records, view);
-  submission.size_bytes += size_bytes;
-  buffered_bytes_ += size_bytes;
-  const bool is_urgent = event.timestamp || submission.records.size() >= client::kMinBulkBatchBytes;
-  if (is_urgent && !std::exchange(submission.is_urgent, true)) request_flush();
+  // With only two captures, the callback needs no allocation.
+  const auto on_result = [&submission, index = submission.receivers.size()](AppendResult result) {
+    submission.buffer->finish_append(submission, index, std::move(result));
+  };
+  submission.batch.add_event(view, {.callback = on_result,
+                                    .retry_horizon = client::get_retry_horizon(event),
+                                    .reports_failure = !std::holds_alternative<AppendCallback>(receiver)});
+  submission.receivers.push_back(std::move(receiver));
+  submission.size_bytes += size_bytes + kEventOverheadBytes;
+  buffered_bytes_ += size_bytes + kEventOverheadBytes;
+  const bool is_urgent = event.timestamp || submission.batch.open_records.size() >= client::kMinBulkBatchBytes;
+  if (is_urgent && std::exchange(submission.state, Submission::State::kUrgent) == Submission::State::kOpen)
+    request_flush();
   return {};
 }
 
@@ -84,7 +93,7 @@ void WriteBuffer::log_failure(FailedEvent failure) {
 
 FlushResult WriteBuffer::take_failures() {
   if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
-  const std::lock_guard lock(mutex_);  // Excludes fail_remaining_events.
+  const std::lock_guard lock(mutex_);  // Excludes handle_stop.
   return loop_->get_failure_log().take_failures(id_);
 }
 
@@ -106,7 +115,7 @@ void WriteBuffer::begin_wait() {
 void WriteBuffer::check_wait(uint64_t previous_finished_count) {
   Session& session = loop_->get_session();
   is_wait_checked_ = false;
-  if (finished_count_ == dispatched_count_) return;
+  if (writer_ == nullptr || writer_->get_pending_bytes() == 0) return;
   if (finished_count_ != previous_finished_count) {
     is_wait_checked_ = true;
     session.schedule_task(kWaitNoticeDelay, [weak_buffer = weak_from_this(), count = finished_count_] {
@@ -116,9 +125,9 @@ void WriteBuffer::check_wait(uint64_t previous_finished_count) {
     size_t event_count = 0;
     const std::lock_guard lock(mutex_);
     for (const Submission& submission : submissions_)
-      event_count += submission.appends.size() - submission.finished_count;
+      event_count += submission.receivers.size() - submission.finished_count;
     const Duration timeout =
-        options_.is_ordered ? session.get_time_until(deadline_group_.get_deadline()) : options_.timeout;
+        options_.is_ordered ? session.get_time_until(writer_->get_deadline()) : options_.timeout;
     client::print_notice(
         fmt::format("waiting up to {} s for the cluster to acknowledge {} events of story {:?}; with a spool "
                     "(STORYLOG_SPOOL_DIRECTORY), a writer does not wait for an outage to end",
@@ -148,8 +157,8 @@ void WriteBuffer::notify_when_flushed(Task task) {
   task();
 }
 
-Result<void> WriteBuffer::open_submission() {
-  submissions_.push_back({shared_from_this()});
+Result<void> WriteBuffer::open_submission(Duration timeout) {
+  submissions_.push_back({shared_from_this(), timeout});
   Result<void> posted = loop_->post_task([this, &submission = submissions_.back()] { start_submission(submission); });
   if (!posted) submissions_.pop_back();
   return posted;
@@ -159,30 +168,24 @@ StoryWriter& WriteBuffer::get_writer() {
   if (writer_ != nullptr) return *writer_;
   const auto on_failure = [this](const EventView& event, const AppendError& error, Timestamp retry_horizon) {
     FailedEvent failure = client::make_failed_event(event, error, retry_horizon);
-    if (options_.is_ordered && is_retryable(error.code)) return unindexed_failures_.push_back(std::move(failure));
+    if (options_.is_ordered && is_retryable(error.code)) return stopped_events_.push_back(std::move(failure));
     log_failure(std::move(failure));
   };
-  // An event with an unanswered attempt can fail before the deadline that it shares with the later events.
-  const auto should_stop = [is_ordered = options_.is_ordered](ErrorCode code) {
-    return is_ordered && code == ErrorCode::kOutcomeUnknown;
-  };
   const StoryWriterOptions options{.is_ordered = options_.is_ordered,
+                                   .timeout = options_.timeout,
                                    .waits_for_tick = waits_for_tick_,
+                                   .shares_deadline = options_.is_ordered,
                                    .on_failure = on_failure,
-                                   .should_stop = should_stop,
+                                   .on_stop = [this](const Error& error) { handle_stop(error); },
                                    .claim = options_.claim};
   writer_ = &loop_->get_or_create_object<StoryWriter>(id_, story_path_, options);
   return *writer_;
 }
 
 void WriteBuffer::start_submission(Submission& submission) {
-  // The previous submission still waits for its tick only if fail_remaining_events has sealed it.
+  // The previous submission still waits for its tick only if it is full, or handle_stop has sealed it.
   if (delayed_submission_ != nullptr) flush_events();
-  const auto cancel = [this] {
-    if (!held_submissions_.empty()) timeout_error_ = {ErrorCode::kUnavailable, "the append was cancelled"};
-    get_writer().cancel_appends();
-  };
-  submission.write = loop_->begin_write(cancel, [this] { begin_wait(); });
+  submission.write = loop_->begin_write([this] { get_writer().cancel_appends(); }, [this] { begin_wait(); });
   const client::TickTime tick_time = get_writer().get_next_tick_time(options_.timeout);
   if (!tick_time) return submit_events(submission, std::nullopt);
   delayed_submission_ = &submission;
@@ -195,10 +198,10 @@ void WriteBuffer::start_submission(Submission& submission) {
 void WriteBuffer::handle_tick(MonotonicTime tick_time) {
   Submission& submission = *std::exchange(delayed_submission_, nullptr);
   submit_events(submission, tick_time);
-  if (submission.appends.empty() || tick_time - std::exchange(last_tick_time_, tick_time) > kMaxSteadyInterval) return;
+  if (submission.receivers.empty() || tick_time - std::exchange(last_tick_time_, tick_time) > kMaxSteadyInterval) return;
   std::unique_lock lock(mutex_);
   if (&submissions_.back() != &submission) return;
-  submissions_.push_back({shared_from_this()});
+  submissions_.push_back({shared_from_this(), options_.timeout});
   Submission& next_submission = submissions_.back();
   lock.unlock();
   start_submission(next_submission);
@@ -213,91 +216,42 @@ void WriteBuffer::flush_events() {
 void WriteBuffer::submit_events(Submission& submission, client::TickTime tick_time) {
   {
     const std::lock_guard lock(mutex_);
-    submission.is_sealed = true;
+    submission.state = Submission::State::kSealed;
   }
-  if (submission.records.empty()) {
-    loop_->get_session().get_runtime().post_task([this, &submission] { finish_submission(submission); });
-    return;
-  }
-  if (!options_.is_ordered) return dispatch_events(submission, std::nullopt, tick_time);
-  const std::optional<MonotonicTime> deadline = held_submissions_.empty() ? join_deadline_group() : std::nullopt;
-  deadline ? dispatch_events(submission, deadline, tick_time) : held_submissions_.push_back(&submission);
+  if (submission.error || submission.receivers.empty())
+    return loop_->get_session().get_runtime().post_task([this, &submission] { fail_submission(submission); });
+  get_writer().append_batch(std::exchange(submission.batch, {}), submission.timeout, tick_time);
 }
 
-std::optional<MonotonicTime> WriteBuffer::join_deadline_group() {
-  if (timeout_error_) return std::nullopt;
-  return deadline_group_.try_join(loop_->get_session().get_runtime().get_monotonic_time(),
-                                  finished_count_ < dispatched_count_);
+// Reports the events, if any, that handle_stop has failed.
+void WriteBuffer::fail_submission(Submission& submission) {
+  auto receiver = submission.receivers.begin();
+  submission.batch.for_each_unrouted_event([&](const EventView& event, const client::PendingAppend&) {
+    deliver_result(*receiver++, AppendError{submission.error.value(), std::string(event.operation_id)});
+  });
+  finish_submission(submission);
 }
 
-void WriteBuffer::dispatch_held_submissions() {
-  if (held_submissions_.empty()) return;
-  const MonotonicTime deadline = join_deadline_group().value();
-  for (Submission* submission : std::exchange(held_submissions_, {}))
-    dispatch_events(*submission, deadline, std::nullopt);
-}
-
-// Without `deadline`, each event's own timeout applies.
-void WriteBuffer::dispatch_events(Submission& submission, std::optional<MonotonicTime> deadline,
-                                  client::TickTime tick_time) {
-  const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
-  submission.first_index = std::exchange(dispatched_count_, dispatched_count_ + submission.appends.size());
-  StoryWriter& writer = get_writer();
-  const std::string records = std::exchange(submission.records, {});
-  auto next_append = submission.appends.begin();
-  for (const EventView event : EventRecords(records)) {
-    BufferedAppend& append = *next_append++;
-    // With only two captures, the callback needs no allocation.
-    const auto on_result = [&submission, &append](AppendResult result) {
-      submission.buffer->finish_append(submission, append, std::move(result));
-    };
-    writer.append_valid_event(event, append.retry_horizon, deadline.value_or(now + append.timeout), on_result,
-                              !std::holds_alternative<AppendCallback>(append.receiver), tick_time);
+// Logs the events that the stop has failed, and with them all that the StoryWriter has not received.
+void WriteBuffer::handle_stop(const Error& error) {
+  if (!options_.is_ordered) return;
+  const std::lock_guard lock(mutex_);
+  for (FailedEvent& failure : std::exchange(stopped_events_, {})) log_failure(std::move(failure));
+  for (Submission& submission : submissions_) {
+    if (submission.state == Submission::State::kSealed) continue;
+    submission.state = Submission::State::kSealed;
+    submission.error = error;
+    submission.batch.for_each_unrouted_event([&](const EventView& event, const client::PendingAppend& append) {
+      if (append.reports_failure)
+        log_failure(client::make_failed_event(event, {error, std::string(event.operation_id)}, append.retry_horizon));
+    });
   }
 }
 
-void WriteBuffer::finish_append(Submission& submission, BufferedAppend& append, AppendResult result) {
-  if (!result && options_.is_ordered && is_retryable(result.error().code)) {
-    const ErrorCode code =
-        result.error().code == ErrorCode::kOverloaded ? ErrorCode::kOverloaded : ErrorCode::kUnavailable;
-    if (!timeout_error_) timeout_error_ = {code, "the event was not sent, because an earlier one timed out"};
-    if (!std::holds_alternative<AppendCallback>(append.receiver)) {
-      STORYLOG_CHECK(!unindexed_failures_.empty());
-      const uint64_t index = submission.first_index + (&append - submission.appends.data());
-      indexed_failures_.emplace(index, std::move(unindexed_failures_.front()));
-      unindexed_failures_.pop_front();
-    }
-  }
-  if (++finished_count_ == dispatched_count_) timeout_error_ ? fail_remaining_events() : dispatch_held_submissions();
-  deliver_result(append.receiver, std::move(result));
-  if (++submission.finished_count == submission.appends.size()) finish_submission(submission);
-}
-
-// Logs the events that timed out, and fails all that the StoryWriter has not received.
-void WriteBuffer::fail_remaining_events() {
-  const Error error = std::exchange(timeout_error_, std::nullopt).value();
-  get_writer().resume_appends();
-  std::vector<std::pair<const ResultReceiver*, AppendError>> results;
-  {
-    const std::lock_guard lock(mutex_);
-    for (auto& [index, failure] : std::exchange(indexed_failures_, {})) log_failure(std::move(failure));
-    for (Submission& submission : submissions_) {
-      auto append = submission.appends.begin();
-      const std::string records = std::exchange(submission.records, {});
-      for (const EventView event : EventRecords(records)) {
-        const auto& [receiver, refusal] =
-            results.emplace_back(&append->receiver, AppendError{error, std::string(event.operation_id)});
-        if (!std::holds_alternative<AppendCallback>(*receiver))
-          log_failure(client::make_failed_event(event, refusal, append->retry_horizon));
-        ++append;
-        submission.is_sealed = true;
-        ++submission.finished_count;
-      }
-    }
-  }
-  for (auto& [receiver, refusal] : results) deliver_result(*receiver, std::move(refusal));
-  for (Submission* submission : std::exchange(held_submissions_, {})) finish_submission(*submission);
-  for (const Task& waiter : std::exchange(deferred_waiters_, {})) waiter();
+void WriteBuffer::finish_append(Submission& submission, size_t index, AppendResult&& result) {
+  ++finished_count_;
+  deliver_result(submission.receivers[index], std::move(result));
+  if (++submission.finished_count == submission.receivers.size()) finish_submission(submission);
 }
 
 void WriteBuffer::finish_submission(Submission& submission) {
@@ -313,7 +267,7 @@ void WriteBuffer::finish_submission(Submission& submission) {
     buffered_bytes_ -= submission.size_bytes;
     if (has_capacity()) std::ranges::move(std::exchange(capacity_waiters_, {}), std::back_inserter(ready_waiters));
   }
-  for (Task& waiter : ready_waiters) timeout_error_ ? deferred_waiters_.push_back(std::move(waiter)) : waiter();
+  for (Task& waiter : ready_waiters) waiter();
   loop_->end_write(submission.write);
 }
 

@@ -2,9 +2,47 @@
 
 #include <utility>
 
+#include "core/operation_id.h"
+
 namespace storylog::client {
+namespace {
+
+std::string_view get_placeholder_id() {
+  static const std::string& kId = *new std::string(format_generated_id({}));  // Exit handlers still append.
+  return kId;
+}
+
+}  // namespace
+
+size_t get_batched_size(const EventView& event) {
+  return event.get_record_size() + (event.operation_id.empty() ? get_placeholder_id().size() : 0);
+}
+
+void AppendBatch::add_event(EventView event, PendingAppend&& append) {
+  if (event.operation_id.empty()) {
+    event.operation_id = get_placeholder_id();
+    append.has_own_id = true;
+  }
+  has_supplied_timestamp |= event.timestamp != kUnstamped;
+  append_event_record(open_records, event);
+  appends.push_back(std::move(append));
+}
+
+void AppendBatch::add_events(AppendBatch&& other) {
+  has_supplied_timestamp |= other.has_supplied_timestamp;
+  open_records.append(other.get_records());
+  appends.insert(appends.end(), std::move_iterator(other.appends.begin()), std::move_iterator(other.appends.end()));
+}
 
 const SharedBytes& AppendBatch::seal_records() { return sent_records = SharedBytes(std::exchange(open_records, {})); }
+
+void AppendBatch::unseal_records() {
+  if (is_sealed()) open_records = std::exchange(sent_records, {}).view();
+  compressed_records = {};
+  is_compressing = false;
+  ids_absent_through = {};
+  tick_time.reset();
+}
 
 std::map<uint32_t, Timestamp> AppendBatch::list_retry_horizons() const {
   std::map<uint32_t, Timestamp> horizons;
@@ -15,40 +53,24 @@ std::map<uint32_t, Timestamp> AppendBatch::list_retry_horizons() const {
   return horizons;
 }
 
-AppendBatch AppendBatch::take_tail(size_t max_bytes, size_t max_count, uint64_t tail_id) {
-  const std::string_view records = get_records();
+AppendBatch AppendBatch::take_tail(size_t max_bytes, size_t max_count) {
   size_t head_bytes = 0;
-  auto tail_start = appends.begin();
-  for (const EventView event : EventRecords(records)) {
-    const auto head_count = static_cast<size_t>(tail_start - appends.begin());
+  size_t head_count = 0;
+  for (const EventView event : EventRecords(get_records())) {
     if (head_count > 0 && (head_count >= max_count || head_bytes + event.get_record_size() > max_bytes)) break;
     head_bytes += event.get_record_size();
-    ++tail_start;
+    ++head_count;
   }
-  AppendBatch tail{tail_id,
-                   delivery,
-                   {std::move_iterator(tail_start), std::move_iterator(appends.end())},
-                   std::string(records.substr(head_bytes))};
+  AppendBatch tail = create_sibling();
+  tail.has_supplied_timestamp = has_supplied_timestamp;
+  tail.open_records = get_records().substr(head_bytes);
+  const auto tail_start = appends.begin() + static_cast<ptrdiff_t>(head_count);
+  tail.appends.assign(std::move_iterator(tail_start), std::move_iterator(appends.end()));
   appends.erase(tail_start, appends.end());
-  *this = {id, delivery, std::move(appends), std::string(records.substr(0, head_bytes))};
+  open_records = std::string(get_records().substr(0, head_bytes));
+  sent_records = {};
+  unseal_records();
   return tail;
-}
-
-AppendBatch AppendBatch::take_events(AppendStatus status, std::vector<AppendOutcome>& outcomes) {
-  AppendBatch taken{id, delivery};
-  AppendBatch remaining{id, delivery};
-  auto append = appends.begin();
-  auto record = EventRecords(get_records()).begin();
-  for (const AppendOutcome& outcome : outcomes) {
-    AppendBatch& target = outcome.status == status ? taken : remaining;
-    for (uint32_t index = 0; index < outcome.count; ++index, ++append, ++record) {
-      append_event_record(target.open_records, *record);
-      target.appends.push_back(std::move(*append));
-    }
-  }
-  std::erase_if(outcomes, [status](const AppendOutcome& outcome) { return outcome.status == status; });
-  *this = std::move(remaining);
-  return taken;
 }
 
 }  // namespace storylog::client

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -50,62 +51,81 @@ using TickTime = std::optional<MonotonicTime>;
 
 // A request of this size costs the keeper little per event, so it waits neither for a tick nor for earlier replies.
 constexpr size_t kMinBulkBatchBytes = 32 * kKiB;
-
-// The hash of a run id. A collision merely orders two runs as one.
-using RunKey = uint64_t;
+// Only a batch of one event is larger.
+constexpr size_t kMaxBatchBytes = 256 * kKiB;
 
 // What is needed to report an event's result.
 struct PendingAppend {
-  std::string operation_id;
   AppendCallback callback;
-  std::optional<RunKey> run;  // Absent if the event needs no ordering.
-  uint32_t size_bytes = 0;
-  bool is_keeper_stamped = true;
-  bool reports_failure = false;
-  // The writer generated the id, so no other client can send it before the result is reported.
-  bool has_own_id = false;
   Timestamp retry_horizon = kNoIdHorizon;  // See AppendRequest.
+  bool reports_failure = true;             // See StoryWriterOptions::on_failure.
+  // The writer generates the id, so no other client can send it before the result is reported.
+  bool has_own_id = false;
+  uint64_t index = 0;  // In the call order of its writer.
 };
 
-// An event that waits outside a batch.
-struct HeldEvent {
-  std::string record;
-  PendingAppend append;
-  DeliveryState delivery;
-
-  EventView get_view() const { return decode_event_record(record.data()); }
+enum class BatchState : uint8_t {
+  kHeld,      // It gets a deadline once all earlier events have results.
+  kUnrouted,  // It has a local deadline. The ids that the writer generates are still placeholders.
+  kQueued,    // It has its ids, a shard and a deadline in cluster time.
+  kInFlight,
 };
 
-inline HeldEvent make_held_event(const EventView& event, PendingAppend&& append, const DeliveryState& delivery) {
-  std::string record;
-  record.reserve(event.get_record_size());
-  append_event_record(record, event);
-  return {std::move(record), std::move(append), delivery};
-}
-
-// The events of one append request. It grows until it is sealed, at the latest by its first attempt.
+// Events that share their state, and then a request. A batch grows until it is sealed, at the latest by its first
+// attempt. Any thread may fill one for StoryWriter::append_batch.
 struct AppendBatch {
-  uint64_t id = 0;
+  uint64_t id = 0;  // It changes if the batch gains events that its earlier attempts lack.
+  BatchState state = BatchState::kUnrouted;
+  bool is_compressing = false;  // A worker thread compresses `sent_records`.
+  bool has_supplied_timestamp = false;
+  ShardId shard;
   DeliveryState delivery;
   std::vector<PendingAppend> appends;
   std::string open_records;        // Until it is sealed.
   SharedBytes sent_records;        // Once it is sealed.
   SharedBytes compressed_records;  // Sent instead, if not empty.
-  uint64_t sequence = 0;           // Of the attempt in flight, or 0.
+  uint64_t sequence = 0;           // In kInFlight, that of the attempt.
   Timestamp ids_absent_through;    // See AppendRequest.
-  bool is_compressing = false;     // A worker thread compresses `sent_records`.
   TickTime tick_time;              // Reset when an attempt ends.
+  MonotonicTime retry_time = MonotonicTime::min();  // Later batches overtake it until then.
 
-  std::string_view get_records() const { return sent_records.empty() ? open_records : sent_records.view(); }
+  std::string_view get_records() const { return is_sealed() ? sent_records.view() : open_records; }
+  bool is_sealed() const { return !sent_records.empty(); }
+  bool can_add_bytes(size_t size_bytes) const {
+    return !is_sealed() && (appends.empty() || open_records.size() + size_bytes <= kMaxBatchBytes);
+  }
+  // Requires a valid event. An empty operation id becomes a placeholder.
+  void add_event(EventView event, PendingAppend&& append);
+  // Moves all events of `other` to the end of this batch.
+  void add_events(AppendBatch&& other);
+  // Calls `function` with the EventView and the PendingAppend of each event.
+  template <typename Function>
+  void for_each_event(const Function& function) {
+    auto append = appends.begin();
+    for (const EventView event : EventRecords(get_records())) function(event, *append++);
+  }
+  // Like for_each_event, but passes an empty operation id instead of a placeholder.
+  template <typename Function>
+  void for_each_unrouted_event(const Function& function) {
+    for_each_event([&](EventView event, PendingAppend& append) {
+      if (append.has_own_id) event.operation_id = {};
+      function(event, append);
+    });
+  }
+
   const SharedBytes& seal_records();
+  // Discards what belongs to an attempt on one shard.
+  void unseal_records();
   // Returns AppendRequest::retry_horizons.
   std::map<uint32_t, Timestamp> list_retry_horizons() const;
-  // Moves the events beyond `max_bytes` or `max_count`, except the first one, to a new batch. Neither batch is sealed
+  // Returns a batch with the same shard and delivery, and no event.
+  AppendBatch create_sibling() const { return {.state = BatchState::kQueued, .shard = shard, .delivery = delivery}; }
+  // Moves the events beyond `max_bytes` or `max_count`, except the first one, to a sibling. Neither batch is sealed
   // afterwards.
-  AppendBatch take_tail(size_t max_bytes, size_t max_count, uint64_t tail_id);
-  // Moves the events whose outcome has `status` to a new batch, and removes that outcome from `outcomes`, which must
-  // cover exactly this batch. Neither batch is sealed afterwards.
-  AppendBatch take_events(AppendStatus status, std::vector<AppendOutcome>& outcomes);
+  AppendBatch take_tail(size_t max_bytes, size_t max_count);
 };
+
+// Returns the size that `event` has in a batch.
+size_t get_batched_size(const EventView& event);
 
 }  // namespace storylog::client

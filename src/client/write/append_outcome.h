@@ -7,23 +7,16 @@
 
 namespace storylog::client {
 
-// `timestamp` is that of the event's outcome. Requires that the outcome is definitive, and not kDeadlinePassed.
-AppendResult make_append_result(AppendStatus status, Timestamp timestamp, std::string operation_id,
-                                const AppendReply& reply);
+// `timestamp` is that of the event's outcome. Requires a final outcome, and `timeout_error` for kDeadlinePassed.
+AppendResult make_append_result(AppendStatus status, Timestamp timestamp, const EventView& event,
+                                const AppendReply& reply, const DeliveryState& delivery,
+                                const std::optional<Error>& timeout_error);
+
+// Returns whether the `timestamp` of an outcome may be a keeper stamp, which later stamps must exceed.
+bool may_name_keeper_stamp(AppendStatus status, Timestamp timestamp, const AppendReply& reply);
 
 // Returns `cause`, or kOutcomeUnknown if an attempt is unanswered.
 AppendError make_append_error(const Error& cause, const DeliveryState& delivery, std::string operation_id);
-
-// Returns kOutcomeUnknown for a conflict whose original, at `timestamp`, may expire before an unanswered attempt
-// arrives.
-AppendError make_unsettled_conflict_error(Timestamp timestamp, const std::string& operation_id);
-
-// Returns kOutcomeUnknown instead of `refusal`, for an event that an unanswered attempt may have stored in a lost
-// range.
-AppendError make_lost_attempt_error(AppendError refusal, Timestamp lost_through);
-
-// Explains AppendStatus::kOriginalLost.
-Error make_lost_original_error(Timestamp timestamp, const std::string& operation_id);
 
 // Checks `event` and `timeout` against the limits of an append.
 Result<void> validate_append(const NewEvent& event, Duration timeout);

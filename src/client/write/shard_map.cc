@@ -16,13 +16,14 @@ const ShardDescriptor& ShardMap::find_shard(RoutingHash hash) const {
 }
 
 const ShardDescriptor& ShardMap::route_event(std::string_view operation_id, RoutingHash writer_hash) const {
-  if (entries_.size() == 1) return entries_.front().shard;
+  if (has_one_shard()) return entries_.front().shard;
   return find_shard(routes_by_writer_ && !is_generated_id(operation_id) ? writer_hash
                                                                         : compute_routing_hash(operation_id));
 }
 
-bool ShardMap::contains_shard(ShardId shard) const {
-  return std::ranges::any_of(entries_, [shard](const Entry& entry) { return entry.shard.id == shard; });
+const ShardDescriptor* ShardMap::find_descriptor(ShardId shard) const {
+  const auto entry = std::ranges::find(entries_, shard, [](const Entry& candidate) { return candidate.shard.id; });
+  return entry != entries_.end() ? &entry->shard : nullptr;
 }
 
 void ShardMap::replace_shard(ShardId ended_shard, std::vector<ShardDescriptor> successors) {

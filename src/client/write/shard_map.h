@@ -16,7 +16,9 @@ class ShardMap {
   const ShardDescriptor& find_shard(RoutingHash hash) const;
   // Returns the shard to which the writer with `writer_hash` sends `operation_id`.
   const ShardDescriptor& route_event(std::string_view operation_id, RoutingHash writer_hash) const;
-  bool contains_shard(ShardId shard) const;
+  // Returns null if `shard` is not mapped.
+  const ShardDescriptor* find_descriptor(ShardId shard) const;
+  bool has_one_shard() const { return entries_.size() == 1; }
 
   // Maps the hashes of `ended_shard` to `successors`, which must cover them. Other hashes keep their shards, even
   // if a merged successor covers them too.

@@ -2,12 +2,10 @@
 
 #include <map>
 #include <utility>
-#include <vector>
 
 #include "client/claims/writer_fence.h"
 #include "client/write/append_outcome.h"
-#include "client/write/run_sequencer.h"
-#include "client/write/shard_map.h"
+#include "client/write/append_queue.h"
 #include "client/write/shard_sender.h"
 #include "core/logging.h"
 #include "core/names.h"
@@ -16,27 +14,19 @@
 namespace storylog {
 
 using client::AppendBatch;
-using client::AppendDeadline;
-using client::DeliveryState;
-using client::HeldEvent;
+using client::AppendQueue;
 using client::PendingAppend;
 using client::ShardSender;
 using client::TickTime;
 
 namespace {
 
-// An event reuses the previous event's deadline, and so can share its request, if that shortens its timeout by at
-// most this much. A short timeout loses a larger fraction, or a backlog would be sent in many small requests.
-Duration get_deadline_resolution(Duration timeout) {
-  return std::max(timeout / 64, std::min<Duration>(timeout / 16, 100ms));
-}
-
 constexpr int kMinTicksPerTimeout = 8;
-constexpr Duration kFutureTimestampRetryDelay = 100ms;
 constexpr Duration kDeletedStoryRetryDelay = 100ms;
 constexpr Duration kLayoutWaitInterval = 50ms;
 constexpr Duration kLayoutRefreshTimeout = 2s;
 constexpr Duration kMaxExpectedHandoffDuration = 1s;
+constexpr MonotonicTime kNever = MonotonicTime::max();
 
 // An unanswered first attempt fixes the id horizon, so it must be valid before any reply has an id_lookback. It lies
 // between the expired and the open range.
@@ -48,10 +38,10 @@ Duration compute_id_lookback(const StoryLayout& layout, Timestamp now) {
   return window + std::min(kDefaultIdLookback, std::max(retained_duration - window, kMinRetention / 2) / 2);
 }
 
-Error make_cancellation_error() { return {ErrorCode::kUnavailable, "the append was cancelled"}; }
-
 }  // namespace
 
+// Appends, replies and layouts only change state and schedule run_step, which alone sends requests, destroys senders
+// and runs callbacks.
 class StoryWriter::Implementation final : ShardSender::Owner {
  public:
   Implementation(Session& session, std::string story_path, StoryWriterOptions options)
@@ -59,190 +49,199 @@ class StoryWriter::Implementation final : ShardSender::Owner {
         runtime_(session.get_runtime()),
         story_path_(std::move(story_path)),
         options_(std::move(options)),
-        writer_id_{runtime_.generate_random()} {
+        writer_id_{runtime_.generate_random()},
+        queue_({options_.is_ordered, options_.shares_deadline ? std::optional(options_.timeout) : std::nullopt,
+                options_.should_stop, writer_id_}),
+        step_timer_(runtime_.create_timer()) {
     if (options_.claim) fence_.emplace(session_, story_path_, *options_.claim, [this] { schedule_step(); });
   }
 
   Duration get_timeout() const { return options_.timeout; }
   size_t get_pending_bytes() const { return pending_bytes_; }
+  bool holds_events() const { return queue_.holds_events(runtime_.get_monotonic_time()); }
+  MonotonicTime get_deadline() const { return queue_.get_deadline(); }
 
   void append_event(const NewEvent& new_event, Duration timeout, AppendCallback&& callback) {
     const NewEvent event = client::add_call_time(new_event, runtime_.get_wall_time());
     const EventView view = client::make_event_view(event);
-    const Result<void> valid = client::validate_append(event, timeout);
-    if (valid) {
-      return append_valid_event(view, client::get_retry_horizon(event), runtime_.get_monotonic_time() + timeout,
-                                std::move(callback), false, get_next_tick_time(timeout));
-    }
-    PendingAppend append{std::string(view.operation_id), std::move(callback)};
-    fail_append(append, view, valid.error(), {});
-  }
-
-  void append_valid_event(const EventView& view, Timestamp retry_horizon, MonotonicTime deadline,
-                          AppendCallback&& callback, bool reports_failure, TickTime tick_time) {
-    PendingAppend append{.operation_id = std::string(view.operation_id),
-                         .callback = std::move(callback),
-                         .size_bytes = static_cast<uint32_t>(view.get_record_size()),
-                         .is_keeper_stamped = view.timestamp == kUnstamped,
-                         .reports_failure = reports_failure,
-                         .retry_horizon = retry_horizon};
-    pending_bytes_ += append.size_bytes;
-    if (fence_ && !append.is_keeper_stamped)
-      return fail_append(append, view, {ErrorCode::kInvalidArgument, "a writer with a claim takes no timestamp"}, {});
-    if (fence_ && fence_->has_recoverable_refusal()) {
-      postponed_bytes_ += append.size_bytes;
-      postponed_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
+    if (const Result<void> valid = client::validate_append(event, timeout); !valid) {
+      queue_.refuse_event(view, {.callback = std::move(callback), .reports_failure = false}, valid.error());
       return schedule_step();
     }
-    if (shard_map_) return admit_event(view, std::move(append), deadline, tick_time);
-    unresolved_events_.push_back(make_held_event(view, std::move(append), {{deadline}}));
-    schedule_step();
+    append_valid_event(view, client::get_retry_horizon(event), timeout, std::move(callback));
+  }
+
+  void append_valid_event(const EventView& event, Timestamp retry_horizon, Duration timeout,
+                          AppendCallback&& callback) {
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    add_event(event, {std::move(callback), retry_horizon, options_.on_failure != nullptr}, now, timeout,
+              get_next_tick_time(now, timeout));
+  }
+
+  void append_batch(AppendBatch&& batch, Duration timeout, TickTime tick_time) {
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (fence_ && batch.has_supplied_timestamp) {
+      return batch.for_each_unrouted_event([&](const EventView& event, PendingAppend& append) {
+        add_event(event, std::move(append), now, timeout, tick_time);
+      });
+    }
+    pending_bytes_ += batch.open_records.size();
+    queue_.add_batch(std::move(batch), now, timeout, tick_time);
+    schedule_routing(now);
   }
 
   TickTime get_next_tick_time(Duration timeout) const {
-    if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
-    const MonotonicTime now = runtime_.get_monotonic_time();
-    const Timestamp cluster_time = session_.convert_to_cluster_time(now);
-    return now + (compute_next_tick(cluster_time, tick_) - cluster_time);
+    return get_next_tick_time(runtime_.get_monotonic_time(), timeout);
   }
 
-  // Events that have not reached a sender wait for no tick.
   void flush_events() {
-    for (auto& [shard, sender] : senders_) sender.flush_events();
+    queue_.flush_events();
     schedule_step();
   }
 
   void cancel_appends() {
-    is_cancelled_ = true;
-    fail_unresolved_events(MonotonicTime::max(), cancellation_error_);
-    for (auto& [shard, sender] : std::exchange(senders_, {})) {
-      sender.expire_batches(runtime_.get_monotonic_time());
-      for (AppendBatch& batch : sender.take_batches()) handle_failure(std::move(batch), cancellation_error_);
-    }
-    for (HeldEvent& event : take_postponed_events()) fail_event(event, cancellation_error_);
-  }
-
-  void resume_appends() {
-    STORYLOG_CHECK(pending_bytes_ == 0, "pending_bytes={}", pending_bytes_);
-    if (!std::exchange(is_stopped_, false)) return;
-    is_cancelled_ = false;
-    cancellation_error_ = make_cancellation_error();
+    queue_.cancel_appends();
+    schedule_step();
   }
 
  private:
-  struct FinishedAppend {
-    AppendCallback callback;
-    AppendResult result;
-    uint32_t size_bytes = 0;
-  };
+  TickTime get_next_tick_time(MonotonicTime now, Duration timeout) const {
+    if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
+    const Timestamp cluster_time = session_.convert_to_cluster_time(now);
+    return now + (compute_next_tick(cluster_time, tick_) - cluster_time);
+  }
 
-  // Gives an event the parts that depend on the cluster time, which is known once the story is resolved.
-  void admit_event(EventView event, PendingAppend&& append, MonotonicTime local_deadline, TickTime tick_time) {
-    if (event.operation_id.empty()) {
-      append.operation_id = format_generated_id({session_.estimate_cluster_time(), writer_id_, generated_id_count_++});
-      event.operation_id = append.operation_id;
-      append.has_own_id = true;
+  void add_event(const EventView& event, PendingAppend&& append, MonotonicTime now, Duration timeout,
+                 TickTime tick_time) {
+    if (fence_ && event.timestamp != kUnstamped) {
+      queue_.refuse_event(event, std::move(append),
+                          {ErrorCode::kInvalidArgument, "a writer with a claim takes no timestamp"});
+      return schedule_step();
     }
-    if (local_deadline < deadline_.local_time || local_deadline > deadline_reuse_limit_) {
-      const Duration timeout = local_deadline - runtime_.get_monotonic_time();
-      deadline_ = {local_deadline, session_.convert_to_cluster_time(local_deadline)};
-      deadline_reuse_limit_ = local_deadline + get_deadline_resolution(timeout);
-    }
-    if (options_.is_ordered && append.is_keeper_stamped) append.run = compute_hash64(event.run_id);
-    const ShardDescriptor& shard = find_shard(event.operation_id);
-    const DeliveryState delivery{.deadline = deadline_, .story = story_id_};
-    if (append.run && !sequencer_.try_dispatch(*append.run, shard.id)) {
-      return sequencer_.hold_event(make_held_event(event, std::move(append), delivery));
-    }
-    if (!append.is_keeper_stamped) tick_time.reset();  // The wait would use up its acceptance window.
-    if (get_sender(shard).add_event(event, std::move(append), delivery, tick_time)) schedule_step();
+    pending_bytes_ += client::get_batched_size(event);
+    queue_.add_event(event, std::move(append), now, timeout, tick_time);
+    schedule_routing(now);
   }
 
-  const ShardDescriptor& find_shard(std::string_view operation_id) const {
-    return shard_map_->route_event(operation_id, writer_hash_);
+  // Returns when the unrouted events are due.
+  MonotonicTime get_routing_time() const {
+    const AppendBatch* batch = queue_.find_first_unrouted();
+    if (batch == nullptr) return kNever;
+    return queue_.waits_for_tick(*batch) ? batch->tick_time.value() : MonotonicTime::min();
   }
 
-  ShardSender& get_sender(const ShardDescriptor& shard) {
-    return senders_.try_emplace(shard.id, session_, static_cast<Owner&>(*this), shard, id_lookback_).first->second;
+  void schedule_routing(MonotonicTime now) {
+    if (is_step_scheduled_) return;
+    const MonotonicTime routing_time = get_routing_time();
+    if (routing_time <= now || queue_.get_state() != AppendQueue::State::kOpen) return schedule_step();
+    if (routing_time < step_time_) start_step_timer(routing_time, now);
   }
 
-  void dispatch_event(HeldEvent& event) {
-    if (event.delivery.has_expired(runtime_.get_monotonic_time())) {
-      return fail_event(event, {ErrorCode::kUnavailable, "the append timed out while it waited to be sent"});
-    }
-    if (is_cancelled_) return fail_event(event, cancellation_error_);
-    // A new story with the same path knows no ids of the deleted one.
-    if (std::exchange(event.delivery.story, story_id_) != story_id_ && event.delivery.unanswered_attempt_count > 0) {
-      return fail_event(event, make_deletion_error());
-    }
-    get_sender(find_shard(event.append.operation_id))
-        .add_event(event.get_view(), std::move(event.append), event.delivery, std::nullopt);
+  void schedule_step() override {
+    if (!std::exchange(is_step_scheduled_, true)) runtime_.post_task(scope_.bind([this] {
+      is_step_scheduled_ = false;
+      run_step();
+    }));
   }
 
-  std::vector<HeldEvent> take_postponed_events() {
-    postponed_bytes_ = 0;
-    return std::exchange(postponed_events_, {});
+  void start_step_timer(MonotonicTime step_time, MonotonicTime now) {
+    if (std::exchange(step_time_, step_time) == step_time) return;
+    if (step_time == kNever) return step_timer_->cancel();
+    step_timer_->start(std::max<Duration>(step_time - now, 0ns), [this] {
+      step_time_ = kNever;
+      run_step();
+    });
   }
 
-  // The events that follow a refusal get a new renewal, once all earlier events have their outcomes.
-  void admit_postponed_events() {
-    if (!fence_ || postponed_events_.empty()) return;
-    size_t finished_bytes = 0;
-    for (const FinishedAppend& append : finished_appends_) finished_bytes += append.size_bytes;
-    if (pending_bytes_ > finished_bytes + postponed_bytes_) return;
-    fence_->clear_refusal();
-    for (HeldEvent& event : take_postponed_events()) {
-      admit_event(event.get_view(), std::move(event.append), event.delivery.deadline.local_time, std::nullopt);
-    }
-  }
-
-  void schedule_step() {
-    if (!std::exchange(is_step_scheduled_, true)) runtime_.post_task(scope_.bind([this] { run_step(); }));
-  }
-
-  // Does the work that has accumulated in this loop iteration. Only this function destroys senders and calls back.
   void run_step() {
-    is_step_scheduled_ = false;
-    if (is_stopped_) cancel_appends();
-    if (!unresolved_events_.empty()) wait_for_layout();
-    admit_postponed_events();
-    remove_ended_senders();
-    const auto find_shard_id = [this](const HeldEvent& event) { return find_shard(event.append.operation_id).id; };
-    for (HeldEvent& event : sequencer_.release_events(find_shard_id)) dispatch_event(event);
-    for (auto& [shard, sender] : senders_) sender.send_batches();
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    for (auto& [shard, sender] : senders_) sender.check_progress(now);
+    remove_ended_senders(now);
+    if (now >= layout_check_time_) expire_unresolved_events(now);
+    if (!queue_.can_send()) {
+      for (auto& [shard, sender] : std::exchange(senders_, {})) sender.expire_batches(now);
+      queue_.fail_remaining_events();
+    }
+    queue_.release_held_batches(now);
+    MonotonicTime step_time = std::min(shard_map_ ? route_events(now) : wait_for_layout(now), deleted_story_retry_time_);
+    for (auto& [shard, sender] : senders_) step_time = std::min(step_time, sender.send_batches(now));
+    start_step_timer(step_time, now);
+    report_results();
+  }
 
-    auto deliver_result = scope_.bind([this](FinishedAppend& append) {
+  void report_results() {
+    AppendQueue::Results results = queue_.take_results();
+    if (results.appends.empty()) return;
+    if (options_.on_failure) {
+      for (const client::FinishedAppend& append : results.appends) {
+        if (!append.failure) continue;
+        options_.on_failure(decode_event_record(append.failure->record.data()), append.result.error(),
+                            append.failure->retry_horizon);
+      }
+    }
+    if (results.stop_error && options_.on_stop) options_.on_stop(*results.stop_error);
+    const CallbackScope::Observer lifetime = scope_.create_observer();
+    for (client::FinishedAppend& append : results.appends) {
+      if (lifetime.expired()) return;
       pending_bytes_ -= append.size_bytes;
       append.callback(std::move(append.result));
-    });
-    for (FinishedAppend& append : std::exchange(finished_appends_, {})) deliver_result(append);
-  }
-
-  void wait_for_layout() {
-    if (auto valid = validate_story_path(story_path_); !valid && !options_.is_registry) {
-      return handle_layout(valid.error());
     }
-    if (!layout_timer_) layout_timer_ = runtime_.create_timer();
-    if (layout_timer_->is_pending()) return;
-    request_layout();
-    layout_timer_->start(kLayoutWaitInterval, [this] {
-      fail_unresolved_events(runtime_.get_monotonic_time(),
-                             make_error(ErrorCode::kUnavailable, "the append timed out while resolving story {:?}: {}",
-                                        story_path_, layout_error_message_));
-      schedule_step();
-    });
   }
 
-  void request_layout() {
-    if (std::exchange(is_resolving_, true)) return;
-    // The call ends before the oldest event expires, so that the event's error names the coordinator's cause.
-    const Duration timeout = session_.get_time_until(unresolved_events_.front().delivery.deadline.local_time) / 2;
-    const bool supplies_timestamps =
-        std::ranges::any_of(unresolved_events_, [](const HeldEvent& event) { return !event.append.is_keeper_stamped; });
-    session_.resolve_story(
-        {.path = story_path_, .creates_if_missing = true, .supplies_timestamps = supplies_timestamps},
-        std::clamp<Duration>(timeout, 1s, 10s),
-        scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
+  client::StoryRoute get_route(MonotonicTime now) const {
+    return {story_id_, shard_map_.value(), now, session_.convert_to_cluster_time(now)};
+  }
+
+  // Returns the time of the next call.
+  MonotonicTime route_events(MonotonicTime now) {
+    const MonotonicTime routing_time = get_routing_time();
+    if (routing_time == kNever) return kNever;
+    const std::vector<client::ShardCounts>& shards = queue_.list_shards();
+    // The events that follow a refusal get a new renewal, once all earlier events have their outcomes.
+    if (fence_ && fence_->has_recoverable_refusal()) {
+      if (!shards.empty()) return kNever;
+      fence_->clear_refusal();
+    }
+    // Before their tick, the events can only join a batch that is late.
+    if (routing_time > now && std::ranges::none_of(shards, &client::ShardCounts::queued_event_count))
+      return routing_time;
+    queue_.route_batches(get_route(now));
+    create_senders();
+    return kNever;
+  }
+
+  void create_senders() {
+    for (const client::ShardCounts& counts : queue_.list_shards()) {
+      if (senders_.contains(counts.shard)) continue;
+      const ShardDescriptor* shard = shard_map_->find_descriptor(counts.shard);
+      STORYLOG_CHECK(shard != nullptr, "shard={} has events and no sender", counts.shard);
+      senders_.try_emplace(counts.shard, session_, static_cast<Owner&>(*this), queue_, *shard, id_lookback_);
+    }
+  }
+
+  // Returns the time of the next call.
+  MonotonicTime wait_for_layout(MonotonicTime now) {
+    const AppendBatch* batch = queue_.find_first_unrouted();
+    if (batch == nullptr) return layout_check_time_ = kNever;
+    if (layout_check_time_ != kNever) return layout_check_time_;
+    if (auto valid = validate_story_path(story_path_); !valid && !options_.is_registry) {
+      handle_layout(valid.error());
+    } else if (!std::exchange(is_resolving_, true)) {
+      // The call ends before the oldest event expires, so that the event's error names the coordinator's cause.
+      const Duration timeout = (batch->delivery.deadline.local_time - now) / 2;
+      session_.resolve_story(
+          {.path = story_path_, .creates_if_missing = true, .supplies_timestamps = queue_.has_unrouted_timestamp()},
+          std::clamp<Duration>(timeout, 1s, 10s),
+          scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
+    }
+    return layout_check_time_ = now + kLayoutWaitInterval;
+  }
+
+  void expire_unresolved_events(MonotonicTime now) {
+    layout_check_time_ = kNever;
+    queue_.expire_batches(ShardId(), now,
+                          make_error(ErrorCode::kUnavailable, "the append timed out while resolving story {:?}: {}",
+                                     story_path_, layout_error_message_));
   }
 
   void refresh_layout() override {
@@ -251,7 +250,6 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                                 scope_.bind([this](const Result<StoryLayout>& layout) { handle_layout(layout); }));
   }
 
-  // A successor is expected to be unknown at first. Any other shard may have been removed.
   void handle_unknown_shard() override {
     if (runtime_.get_monotonic_time() >= expected_handoff_end_time_) refresh_layout();
   }
@@ -264,18 +262,15 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   void handle_layout(const Result<StoryLayout>& layout) {
     is_resolving_ = false;
     schedule_step();
-    if (layout && options_.accept_story && !options_.accept_story(layout->story.id)) {
-      is_stopped_ = true;
-      return;
-    }
+    if (layout && options_.accept_story && !options_.accept_story(layout->story.id)) return queue_.stop_sending();
     if (!layout && !is_retryable(layout.error().code)) {
       fail_deleted_story_events(layout.error());
+      if (!shard_map_) queue_.expire_batches(ShardId(), kNever, layout.error());
     } else if (!layout || layout->story.id == story_id_) {
       schedule_deleted_story_retry();
     }
     if (layout) return adopt_layout(*layout);
     layout_error_message_ = layout.error().message;
-    if (!is_retryable(layout.error().code)) fail_unresolved_events(MonotonicTime::max(), layout.error());
   }
 
   void adopt_layout(const StoryLayout& layout) {
@@ -283,89 +278,54 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     story_id_ = layout.story.id;
     id_lookback_ = compute_id_lookback(layout, session_.estimate_cluster_time());
     shard_map_.emplace(layout.shards);
-    layout_timer_.reset();
+    layout_check_time_ = kNever;
     for (auto& [shard, sender] : senders_) {
-      if (!shard_map_->contains_shard(shard)) sender.stop_sending();
-    }
-    for (HeldEvent& event : std::exchange(unresolved_events_, {})) {
-      admit_event(event.get_view(), std::move(event.append), event.delivery.deadline.local_time, std::nullopt);
-    }
-  }
-
-  void fail_unresolved_events(MonotonicTime max_deadline, const Error& error) {
-    for (HeldEvent& event : std::exchange(unresolved_events_, {})) {
-      if (event.delivery.deadline.local_time <= max_deadline) {
-        fail_event(event, error);
-      } else {
-        unresolved_events_.push_back(std::move(event));
-      }
+      if (shard_map_->find_descriptor(shard) == nullptr) sender.stop_sending();
     }
   }
 
   // A shard without successors was deleted with its story. While it is still mapped, its events wait for a
   // coordinator to say whether the story was created again.
   bool is_awaiting_new_story(ShardId shard, const ShardSender& sender) const {
-    return sender.get_shard_end() && sender.get_shard_end()->successors.empty() && shard_map_->contains_shard(shard);
+    const ShardEnd* end = sender.find_shard_end();
+    return end != nullptr && end->successors.empty() && shard_map_->find_descriptor(shard) != nullptr;
   }
 
   Error make_deletion_error() const { return make_error(ErrorCode::kNotFound, "story {:?} was deleted", story_path_); }
 
-  std::list<AppendBatch> take_deleted_story_batches() {
-    std::list<AppendBatch> batches;
-    for (auto next_sender = senders_.begin(); next_sender != senders_.end();) {
-      const auto sender = next_sender++;
-      if (!is_awaiting_new_story(sender->first, sender->second)) continue;
-      batches.splice(batches.end(), sender->second.take_batches());
-      senders_.erase(sender);
-    }
-    return batches;
-  }
-
   void fail_deleted_story_events(const Error& cause) {
     const bool is_missing = cause.code == ErrorCode::kNotFound || cause.code == ErrorCode::kExpired;
-    for (AppendBatch& batch : take_deleted_story_batches())
-      handle_failure(std::move(batch), is_missing ? make_deletion_error() : cause);
+    std::erase_if(senders_, [&](const auto& entry) {
+      if (!is_awaiting_new_story(entry.first, entry.second)) return false;
+      queue_.expire_batches(entry.first, kNever, is_missing ? make_deletion_error() : cause);
+      return true;
+    });
   }
 
   // A coordinator that is silent, or that does not know of the deletion yet, cannot say whether a new story exists.
   void schedule_deleted_story_retry() {
     const auto is_awaiting = [this](const auto& entry) { return is_awaiting_new_story(entry.first, entry.second); };
-    if (std::ranges::none_of(senders_, is_awaiting) || std::exchange(is_deleted_story_retry_scheduled_, true)) return;
-    session_.schedule_task(kDeletedStoryRetryDelay, scope_.bind([this] {
-      is_deleted_story_retry_scheduled_ = false;
-      std::list<AppendBatch> batches = take_deleted_story_batches();
-      reroute_batches(batches);
-      schedule_step();
-    }));
+    if (deleted_story_retry_time_ == kNever && std::ranges::any_of(senders_, is_awaiting))
+      deleted_story_retry_time_ = runtime_.get_monotonic_time() + kDeletedStoryRetryDelay;
   }
 
-  void remove_ended_senders() {
+  void remove_ended_senders(MonotonicTime now) {
+    const bool is_retry_due = now >= deleted_story_retry_time_;
+    if (is_retry_due) deleted_story_retry_time_ = kNever;
     for (auto next_sender = senders_.begin(); next_sender != senders_.end();) {
-      const auto current_sender = next_sender++;
-      auto& [shard, sender] = *current_sender;
-      if (!sender.get_shard_end()) continue;
-      if (!is_awaiting_new_story(shard, sender)) {
-        replace_shard(shard, sender.get_shard_end()->successors);
-        std::list<AppendBatch> batches = sender.take_batches();
-        senders_.erase(current_sender);
-        reroute_batches(batches);
-      } else if (!is_deleted_story_retry_scheduled_) {
-        refresh_layout();
+      const auto sender = next_sender++;
+      const ShardId shard = sender->first;
+      const ShardEnd* end = sender->second.find_shard_end();
+      if (end == nullptr) continue;
+      if (!is_awaiting_new_story(shard, sender->second)) {
+        replace_shard(shard, end->successors);
+      } else if (!is_retry_due) {
+        if (deleted_story_retry_time_ == kNever) refresh_layout();
+        continue;
       }
-    }
-  }
-
-  void reroute_batches(std::list<AppendBatch>& batches) {
-    std::vector<HeldEvent> ordered_events;
-    for (AppendBatch& batch : batches) {
-      auto append = batch.appends.begin();
-      for (const EventView view : EventRecords(batch.get_records())) {
-        HeldEvent event = make_held_event(view, std::move(*append++), batch.delivery);
-        event.append.run ? ordered_events.push_back(std::move(event)) : dispatch_event(event);
-      }
-    }
-    for (; !ordered_events.empty(); ordered_events.pop_back()) {
-      sequencer_.return_event(std::move(ordered_events.back()));
+      senders_.erase(sender);
+      queue_.reroute_batches(shard, get_route(now), make_deletion_error());
+      create_senders();
     }
   }
 
@@ -381,10 +341,11 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   Duration get_tick() const override { return tick_; }
+  void set_tick(Duration tick) override { tick_ = tick; }
 
   bool prepare_requests() override {
-    if (fence_ && !is_stopped_) fence_->refresh_bound();
-    return !is_stopped_ && (!fence_ || fence_->can_send());
+    if (fence_) fence_->refresh_bound();
+    return !fence_ || fence_->can_send();
   }
 
   std::optional<Error> get_wait_cause() const override {
@@ -394,7 +355,9 @@ class StoryWriter::Implementation final : ShardSender::Owner {
                       error ? error->message : "its leader has not answered");
   }
 
-  bool accept_attempt(const DeliveryState& delivery) override {
+  std::optional<Error> get_refusal() const override { return fence_ ? fence_->get_refusal() : std::nullopt; }
+
+  bool accept_attempt(const client::DeliveryState& delivery) override {
     return !options_.accept_attempt || options_.accept_attempt(delivery.get_lowest_stamp());
   }
 
@@ -403,140 +366,31 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (!end.successors.empty()) replace_shard(id_owner, end.successors);
   }
 
-  void handle_shard_end() override { schedule_step(); }
-
-  void handle_failure(AppendBatch batch, const Error& error) override {
-    auto append = batch.appends.begin();
-    for (const EventView event : EventRecords(batch.get_records()))
-      fail_append(*append++, event, error, batch.delivery);
-  }
-
-  void handle_outcomes(AppendBatch batch, const AppendReply& reply,
-                       const std::optional<Error>& timeout_error) override {
-    tick_ = reply.tick;
-    const bool has_unanswered_attempt = batch.delivery.unanswered_attempt_count > 0;
-    const bool has_failure = std::ranges::any_of(reply.outcomes, [](const AppendOutcome& outcome) {
-      return outcome.status != AppendStatus::kStored && outcome.status != AppendStatus::kDuplicate;
-    });
-    if (finished_appends_.empty()) finished_appends_.reserve(batch.appends.size());
-    auto append = batch.appends.begin();
-    auto record = EventRecords(batch.get_records()).begin();
-    for (const AppendOutcome& outcome : reply.outcomes) {
-      for (uint32_t index = 0; index < outcome.count; ++index, ++append) {
-        const Timestamp timestamp = outcome.timestamp + Duration(index);
-        if (outcome.status == AppendStatus::kTimestampTooLate && has_unanswered_attempt) {
-          retry_future_event(make_held_event(*record, std::move(*append), batch.delivery));
-        } else if (outcome.status == AppendStatus::kConflict && has_unanswered_attempt &&
-                   timestamp < batch.delivery.id_horizon) {
-          finish_append(*append, *record, client::make_unsettled_conflict_error(timestamp, append->operation_id),
-                        batch.delivery);
-        } else if (outcome.status == AppendStatus::kOriginalLost) {
-          fail_append(*append, *record, client::make_lost_original_error(timestamp, append->operation_id),
-                      batch.delivery);
-        } else if (outcome.status != AppendStatus::kDeadlinePassed) {
-          apply_outcome(*append, *record, outcome.status, timestamp, reply, batch.delivery);
-        } else if (has_unanswered_attempt && (*record).timestamp > reply.window_end) {
-          // Ends retry_future_event.
-          apply_outcome(*append, *record, AppendStatus::kTimestampTooLate, timestamp, reply, batch.delivery);
-        } else {
-          // The passed deadline excludes the unanswered attempts too.
-          const Error& error = fence_ && fence_->get_refusal() ? fence_->get_refusal().value() : timeout_error.value();
-          finish_answered_append(*append, *record, AppendError{error, std::move(append->operation_id)}, reply,
-                                 batch.delivery);
-        }
-        if (has_failure) ++record;  // Otherwise no record is needed, which saves a cache miss per event.
-      }
-    }
-  }
-
-  void apply_outcome(PendingAppend& append, const EventView& event, AppendStatus status, Timestamp timestamp,
-                     const AppendReply& reply, const DeliveryState& delivery) {
-    const bool names_original = status == AppendStatus::kDuplicate || status == AppendStatus::kConflict;
-    const bool may_be_keeper_stamp =
-        names_original ? timestamp <= reply.cluster_time + kMaxStampLead : status == AppendStatus::kStored;
-    if (append.is_keeper_stamped && may_be_keeper_stamp) session_.raise_min_timestamp(timestamp);
-    finish_answered_append(append, event,
-                           client::make_append_result(status, timestamp, std::move(append.operation_id), reply), reply,
-                           delivery);
-  }
-
-  // An unanswered attempt stores its event at or above the id horizon. Readers may have seen it there before a loss.
-  void finish_answered_append(PendingAppend& append, const EventView& event, AppendResult&& result,
-                              const AppendReply& reply, const DeliveryState& delivery) {
-    if (!result && delivery.unanswered_attempt_count > 0 &&
-        reply.lost_through > std::max(delivery.id_horizon, Timestamp()))
-      result = client::make_lost_attempt_error(result.error(), reply.lost_through);
-    finish_append(append, event, std::move(result), delivery);
-  }
-
-  // The unanswered attempt may be accepted once the window reaches the event's timestamp, so the refusal is not
-  // definitive. The event is retried until it is stored, or its timestamp or deadline has passed.
-  void retry_future_event(HeldEvent event) {
-    session_.schedule_task(kFutureTimestampRetryDelay, scope_.bind([this, event = std::move(event)]() mutable {
-      dispatch_event(event);
-      schedule_step();
-    }));
-  }
-
-  void fail_event(HeldEvent& event, const Error& error) {
-    fail_append(event.append, event.get_view(), error, event.delivery);
-  }
-
-  void fail_append(PendingAppend& append, const EventView& event, const Error& error, const DeliveryState& delivery) {
-    finish_append(append, event, make_append_error(error, delivery, std::move(append.operation_id)), delivery);
-  }
-
-  // `event` is used only if `result` is an error.
-  void finish_append(PendingAppend& append, const EventView& event, AppendResult&& result,
-                     const DeliveryState& delivery) {
-    if (!result && append.reports_failure) {
-      Timestamp horizon = append.retry_horizon;
-      if (result.error().code == ErrorCode::kOutcomeUnknown)
-        horizon = std::min(horizon, append.is_keeper_stamped ? delivery.get_lowest_stamp() : event.timestamp);
-      options_.on_failure(event, result.error(), horizon);
-    }
-    if (!result && !is_cancelled_ && options_.should_stop && options_.should_stop(result.error().code)) {
-      is_stopped_ = true;
-      cancellation_error_.message = "the append was cancelled, because another event of its writer failed";
-    }
-    if (append.run) sequencer_.finish_event(*append.run);
-    finished_appends_.push_back({std::move(append.callback), std::move(result), append.size_bytes});
-    schedule_step();
-  }
-
   Session& session_;
   Runtime& runtime_;
   const std::string story_path_;
   const StoryWriterOptions options_;
   const WriterId writer_id_;
-  const RoutingHash writer_hash_ = compute_writer_hash(writer_id_);
-  uint32_t generated_id_count_ = 0;
-  uint64_t request_count_ = 0;
+
+  AppendQueue queue_;
+  std::map<ShardId, ShardSender> senders_;  // One for each shard of `queue_`, and for those that it has had.
+  std::optional<client::WriterFence> fence_;
   size_t pending_bytes_ = 0;
-  AppendDeadline deadline_;  // Of the last admitted event.
-  MonotonicTime deadline_reuse_limit_;
+  uint64_t request_count_ = 0;
   Duration tick_{};  // Of the last acknowledgement.
 
   StoryId story_id_;
   Duration id_lookback_{};                     // For new senders.
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
-  MonotonicTime expected_handoff_end_time_ = MonotonicTime::min();
   bool is_resolving_ = false;
-  bool is_deleted_story_retry_scheduled_ = false;
   std::string layout_error_message_ = "no coordinator has resolved it; see 'storylog status'";
-  std::unique_ptr<Timer> layout_timer_;
-  std::vector<HeldEvent> unresolved_events_;
+  MonotonicTime layout_check_time_ = kNever;
+  MonotonicTime deleted_story_retry_time_ = kNever;
+  MonotonicTime expected_handoff_end_time_ = MonotonicTime::min();
 
-  std::optional<client::WriterFence> fence_;
-  std::vector<HeldEvent> postponed_events_;  // Appended during a recoverable refusal of `fence_`.
-  size_t postponed_bytes_ = 0;
-  client::RunSequencer sequencer_;
-  std::map<ShardId, ShardSender> senders_;
-  std::vector<FinishedAppend> finished_appends_;
   bool is_step_scheduled_ = false;
-  bool is_stopped_ = false;
-  bool is_cancelled_ = false;
-  Error cancellation_error_ = make_cancellation_error();
+  MonotonicTime step_time_ = kNever;  // Of `step_timer_`.
+  const std::unique_ptr<Timer> step_timer_;
   CallbackScope scope_;
 };
 
@@ -553,9 +407,13 @@ void StoryWriter::append_event(const NewEvent& event, Duration timeout, AppendCa
   implementation_->append_event(event, timeout, std::move(callback));
 }
 
-void StoryWriter::append_valid_event(const EventView& event, Timestamp retry_horizon, MonotonicTime deadline,
-                                     AppendCallback callback, bool reports_failure, TickTime tick_time) {
-  implementation_->append_valid_event(event, retry_horizon, deadline, std::move(callback), reports_failure, tick_time);
+void StoryWriter::append_valid_event(const EventView& event, Timestamp retry_horizon, Duration timeout,
+                                     AppendCallback callback) {
+  implementation_->append_valid_event(event, retry_horizon, timeout, std::move(callback));
+}
+
+void StoryWriter::append_batch(AppendBatch batch, Duration timeout, TickTime tick_time) {
+  implementation_->append_batch(std::move(batch), timeout, tick_time);
 }
 
 TickTime StoryWriter::get_next_tick_time(Duration timeout) const {
@@ -564,9 +422,11 @@ TickTime StoryWriter::get_next_tick_time(Duration timeout) const {
 
 void StoryWriter::flush_events() { implementation_->flush_events(); }
 
-void StoryWriter::cancel_appends() { implementation_->cancel_appends(); }
+bool StoryWriter::holds_events() const { return implementation_->holds_events(); }
 
-void StoryWriter::resume_appends() { implementation_->resume_appends(); }
+MonotonicTime StoryWriter::get_deadline() const { return implementation_->get_deadline(); }
+
+void StoryWriter::cancel_appends() { implementation_->cancel_appends(); }
 
 size_t StoryWriter::get_pending_bytes() const { return implementation_->get_pending_bytes(); }
 

@@ -17,14 +17,20 @@ struct StoryWriterOptions {
   Duration timeout = 10s;       // From each append until its deadline. At most 5 minutes.
   bool is_registry = false;     // The path is "CHRONICLE/". Only coordinators write to a registry story.
   bool waits_for_tick = false;  // Small batches are sent at the tick of a busy keeper. See flush_events.
-  // Receives each failed event whose append has `reports_failure`, before its callback, with the horizon for its
-  // next call. It must not use the writer.
-  std::function<void(const EventView&, const AppendError&, Timestamp retry_horizon)> on_failure;
-  // If it returns true for an event's error, the writer sends nothing more and cancels its appends. No later event can
-  // then overtake that one before it is appended again, to another writer or after resume_appends.
+  // All pending events share one deadline, which leaves each at least 7/8 of `timeout`, and no append overrides that.
+  // If one times out, the writer stops, so appending the failed events again keeps their order.
+  bool shares_deadline = false;
+  // If it returns true for an event's error, the writer stops too. A stop fails all pending events that cannot get a
+  // result without overtaking that event, and reports them together and in call order. The writer then accepts events
+  // again.
   std::function<bool(ErrorCode)> should_stop;
-  // Runs for each resolution of the path, before an event is sent to that story. If it returns false, the writer stops
-  // as for `should_stop`. It must not use the writer.
+  // Receives each failed event, with the horizon for its next call. It must not use the writer.
+  std::function<void(const EventView&, const AppendError&, Timestamp retry_horizon)> on_failure;
+  // Runs between the `on_failure` calls and the callbacks of a stop or a cancellation, with the error for an event that
+  // was not sent because of it. It must not use the writer.
+  std::function<void(const Error&)> on_stop;
+  // Runs for each resolution of the path, before an event is sent to that story. If it returns false, the writer stops.
+  // It must not use the writer.
   std::function<bool(StoryId)> accept_story;
   bool waits_for_reopening = false;  // See AppendRequest.
   // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`. If it returns false, the
@@ -33,9 +39,10 @@ struct StoryWriterOptions {
   std::optional<ClaimHolder> claim{};  // See WriterOptions.
 };
 
-// Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs.
-// Destruction is allowed inside a callback. The caller bounds memory by watching
-// get_pending_bytes.
+// Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs. It does
+// the I/O for an AppendQueue; see docs/internals/writer.md.
+//
+// Destruction is allowed inside a callback. The caller bounds memory by watching get_pending_bytes.
 class StoryWriter {
  public:
   StoryWriter(Session& session, std::string story_path, StoryWriterOptions options);
@@ -45,20 +52,23 @@ class StoryWriter {
   void append_event(const NewEvent& event, AppendCallback callback);
   // Overrides the timeout of the options for this event.
   void append_event(const NewEvent& event, Duration timeout, AppendCallback callback);
-  // Requires that validate_append has accepted the event. An empty operation id is generated. `retry_horizon` is
-  // as get_retry_horizon returns it.
-  void append_valid_event(const EventView& event, Timestamp retry_horizon, MonotonicTime deadline,
-                          AppendCallback callback, bool reports_failure, client::TickTime tick_time);
+  // These two require that validate_append has accepted the events. An empty operation id is generated.
+  // `retry_horizon` is as get_retry_horizon returns it.
+  void append_valid_event(const EventView& event, Timestamp retry_horizon, Duration timeout, AppendCallback callback);
+  // Takes over the events of `batch` without copying them.
+  void append_batch(client::AppendBatch batch, Duration timeout, client::TickTime tick_time);
 
   // Returns the tick for which append_event would hold a keeper-stamped event.
   client::TickTime get_next_tick_time(Duration timeout) const;
   // Makes the pending appends stop waiting for a tick, because a caller is blocked on them.
   void flush_events();
 
-  // Fails all pending appends without waiting for replies. No event may be appended afterwards.
+  // These two require `shares_deadline`. The first returns whether a new event would wait for the earlier results.
+  bool holds_events() const;
+  MonotonicTime get_deadline() const;
+
+  // Fails all pending and later appends without waiting for replies.
   void cancel_appends();
-  // Lets a writer that `should_stop` has stopped send events again. Requires that no append is pending.
-  void resume_appends();
 
   // Returns the size of the events whose callbacks have not run.
   size_t get_pending_bytes() const;

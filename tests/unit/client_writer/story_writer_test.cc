@@ -101,7 +101,6 @@ TEST_F(StoryWriterTest, StoppedWriterKeepsRunOrderAcrossShardsAfterResuming) {
   EXPECT_EQ(results.back()->error().code, ErrorCode::kUnavailable);
   EXPECT_THAT(results.back()->error().message, HasSubstr("another event of its writer failed"));
 
-  writer->resume_appends();
   results.clear();
   append_numbered_events(20);
   wait_for_results();
@@ -298,6 +297,61 @@ TEST(StoppedWriterTest, SendsNoFurtherRequest) {
     ASSERT_FALSE(*harness.results.back());
     EXPECT_EQ(harness.results.back()->error().code, ErrorCode::kUnavailable);
   }
+}
+
+struct SharedDeadlineTest : StoryWriterTest {
+  SharedDeadlineTest() {
+    const auto on_failure = [this](const EventView& event, const AppendError&, Timestamp) {
+      failed_payloads.emplace_back(event.payload);
+    };
+    const auto on_stop = [this](const Error&) { failure_counts_at_stops.push_back(failed_payloads.size()); };
+    writer.emplace(session, "chronicle/story",
+                   StoryWriterOptions{.timeout = 8s, .shares_deadline = true, .on_failure = on_failure, .on_stop = on_stop});
+    open_story();
+  }
+
+  std::vector<std::string> failed_payloads;
+  std::vector<size_t> failure_counts_at_stops;
+};
+
+TEST_F(SharedDeadlineTest, LaterEventsFailTogetherWithOneThatTimesOut) {
+  reject_request = reject_as_overloaded;
+  for (int index = 0; index < 4; ++index) {
+    append_numbered_events(1);
+    simulator.run_for(1900ms);
+  }
+  EXPECT_TRUE(failed_payloads.empty());
+  EXPECT_LT(wait_for_results(), 1s);
+  EXPECT_THAT(failed_payloads, testing::ElementsAre("1", "2", "3", "4"));
+  EXPECT_THAT(failure_counts_at_stops, testing::ElementsAre(4));
+  EXPECT_EQ(results.back()->error().code, ErrorCode::kOverloaded);
+  EXPECT_THAT(results.back()->error().message, HasSubstr("an earlier one timed out"));
+  reject_request = nullptr;
+  EXPECT_TRUE(append_and_wait({"after the stop"}));
+}
+
+TEST_F(SharedDeadlineTest, HeldEventsGetAWholeTimeoutAfterTheEarlierResults) {
+  commit_delay = 6s;
+  append_numbered_events(1);
+  simulator.run_for(2s);
+  EXPECT_TRUE(writer->holds_events());
+  append_numbered_events(2);
+  EXPECT_GT(wait_for_results(), 9s);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, SendsInterleavedRunsOfSeveralShardsInFewRequests) {
+  routes_by_writer = true;
+  reshard_story(4);
+  for (uint32_t index = 0; index < 5000; ++index) {
+    const uint32_t run = index % 50;
+    append_event({.payload = std::to_string(index),
+                  .run_id = std::to_string(run),
+                  .operation_id = format_generated_id({get_cluster_time(), WriterId{run + 1}, index})});
+  }
+  wait_for_results();
+  expect_stored_once_in_run_order();
+  EXPECT_LE(requests.size(), 16);
 }
 
 TEST_F(StoryWriterTest, PipelinesARunWithCounterIdsOnASplitStory) {
