@@ -112,8 +112,8 @@ struct ResentIdTest : ExpiringIdTest {
   Timestamp lose_reply(std::string_view operation_id) {
     EXPECT_TRUE(call_append({}));
     SimulatedNetwork& network = simulator.get_network();
-    resending_writer.append_valid_event(
-        {kUnstamped, operation_id}, client::kNoIdHorizon, 100ms, [](const AppendResult&) {});
+    resending_writer.append_valid_event({kUnstamped, operation_id}, client::kNoIdHorizon, 100ms,
+                                        [](const AppendResult&) {});
     for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) network.cut_link(keeper, "writer");
     simulator.run_until([&] { return retry_horizon.has_value(); });
     network.heal_all();

@@ -72,8 +72,8 @@ void LogSender::flush_events() {
 void LogSender::send_chunk(SpoolChunk chunk) {
   if (!writer_) {
     const StoryWriterOptions options{.timeout = kAttemptTimeout,
-.waits_for_tick = true,
-.shares_deadline = true,
+                                     .waits_for_tick = true,
+                                     .shares_deadline = true,
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,

@@ -126,8 +126,7 @@ void WriteBuffer::check_wait(uint64_t previous_finished_count) {
     const std::lock_guard lock(mutex_);
     for (const Submission& submission : submissions_)
       event_count += submission.receivers.size() - submission.finished_count;
-    const Duration timeout =
-        options_.is_ordered ? session.get_time_until(writer_->get_deadline()) : options_.timeout;
+    const Duration timeout = options_.is_ordered ? session.get_time_until(writer_->get_deadline()) : options_.timeout;
     client::print_notice(
         fmt::format("waiting up to {} s for the cluster to acknowledge {} events of story {:?}; with a spool "
                     "(STORYLOG_SPOOL_DIRECTORY), a writer does not wait for an outage to end",
@@ -198,7 +197,8 @@ void WriteBuffer::start_submission(Submission& submission) {
 void WriteBuffer::handle_tick(MonotonicTime tick_time) {
   Submission& submission = *std::exchange(delayed_submission_, nullptr);
   submit_events(submission, tick_time);
-  if (submission.receivers.empty() || tick_time - std::exchange(last_tick_time_, tick_time) > kMaxSteadyInterval) return;
+  if (submission.receivers.empty() || tick_time - std::exchange(last_tick_time_, tick_time) > kMaxSteadyInterval)
+    return;
   std::unique_lock lock(mutex_);
   if (&submissions_.back() != &submission) return;
   submissions_.push_back({shared_from_this(), options_.timeout});

@@ -81,12 +81,12 @@ struct AppendBatch {
   ShardId shard;
   DeliveryState delivery;
   std::vector<PendingAppend> appends;
-  std::string open_records;        // Until it is sealed.
-  SharedBytes sent_records;        // Once it is sealed.
-  SharedBytes compressed_records;  // Sent instead, if not empty.
-  uint64_t sequence = 0;           // In kInFlight, that of the attempt.
-  Timestamp ids_absent_through;    // See AppendRequest.
-  TickTime tick_time;              // Reset when an attempt ends.
+  std::string open_records;                         // Until it is sealed.
+  SharedBytes sent_records;                         // Once it is sealed.
+  SharedBytes compressed_records;                   // Sent instead, if not empty.
+  uint64_t sequence = 0;                            // In kInFlight, that of the attempt.
+  Timestamp ids_absent_through;                     // See AppendRequest.
+  TickTime tick_time;                               // Reset when an attempt ends.
   MonotonicTime retry_time = MonotonicTime::min();  // Later batches overtake it until then.
 
   std::string_view get_records() const { return is_sealed() ? sent_records.view() : open_records; }

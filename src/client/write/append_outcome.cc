@@ -61,9 +61,9 @@ AppendResult make_append_result(AppendStatus status, Timestamp timestamp, const 
   if (status == AppendStatus::kRefused)
     return make_append_error(reply.refusal.value(), delivery, std::move(operation_id));
   if (status == AppendStatus::kOriginalLost) {
-    const Error cause = make_error(ErrorCode::kDataLoss,
-                                   "operation_id {:?} may belong to an event in the unreadable range at {}",
-                                   operation_id, timestamp);
+    const Error cause =
+        make_error(ErrorCode::kDataLoss, "operation_id {:?} may belong to an event in the unreadable range at {}",
+                   operation_id, timestamp);
     return make_append_error(cause, delivery, std::move(operation_id));
   }
   const bool has_unanswered_attempt = delivery.unanswered_attempt_count > 0;

@@ -184,7 +184,9 @@ void AppendQueue::reroute_batches(ShardId shard, const StoryRoute& route, const 
 // Replaces an unrouted batch by one queued batch for each series of events that belong to one shard.
 void AppendQueue::assign_shards(Iterator batch, const ShardMap& shards) {
   const RoutingHash writer_hash = compute_writer_hash(options_.writer);
-  const auto find_shard = [&](const EventView& event) { return shards.route_event(event.operation_id, writer_hash).id; };
+  const auto find_shard = [&](const EventView& event) {
+    return shards.route_event(event.operation_id, writer_hash).id;
+  };
   const EventRecords records(batch->open_records);
   ShardId shard = find_shard(*records.begin());
   auto record = shards.has_one_shard() ? records.end() : records.begin();
@@ -438,7 +440,8 @@ void AppendQueue::handle_failure(ErrorCode code) {
 }
 
 void AppendQueue::stop_sending() {
-  if (state_ == State::kOpen) stop_error_ = {ErrorCode::kUnavailable, "the event was not sent, because an earlier one failed"};
+  if (state_ == State::kOpen)
+    stop_error_ = {ErrorCode::kUnavailable, "the event was not sent, because an earlier one failed"};
   if (state_ != State::kCancelled) state_ = State::kStopped;
 }
 
@@ -449,10 +452,10 @@ void AppendQueue::cancel_appends() {
 
 void AppendQueue::fail_remaining_events() {
   STORYLOG_CHECK(state_ != State::kOpen);
-  const Error cancellation = state_ == State::kCancelled
-                                 ? stop_error_
-                                 : Error{ErrorCode::kUnavailable,
-                                         "the append was cancelled, because another event of its writer failed"};
+  const Error cancellation =
+      state_ == State::kCancelled
+          ? stop_error_
+          : Error{ErrorCode::kUnavailable, "the append was cancelled, because another event of its writer failed"};
   while (!batches_.empty())
     fail_batch(batches_.begin(), batches_.front().state == BatchState::kHeld ? stop_error_ : cancellation);
 }

@@ -138,10 +138,11 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   }
 
   void schedule_step() override {
-    if (!std::exchange(is_step_scheduled_, true)) runtime_.post_task(scope_.bind([this] {
-      is_step_scheduled_ = false;
-      run_step();
-    }));
+    if (!std::exchange(is_step_scheduled_, true))
+      runtime_.post_task(scope_.bind([this] {
+        is_step_scheduled_ = false;
+        run_step();
+      }));
   }
 
   void start_step_timer(MonotonicTime step_time, MonotonicTime now) {
@@ -163,7 +164,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       queue_.fail_remaining_events();
     }
     queue_.release_held_batches(now);
-    MonotonicTime step_time = std::min(shard_map_ ? route_events(now) : wait_for_layout(now), deleted_story_retry_time_);
+    MonotonicTime step_time =
+        std::min(shard_map_ ? route_events(now) : wait_for_layout(now), deleted_story_retry_time_);
     for (auto& [shard, sender] : senders_) step_time = std::min(step_time, sender.send_batches(now));
     start_step_timer(step_time, now);
     report_results();

@@ -295,8 +295,15 @@ def test_the_next_writer_sends_the_events_of_a_damaged_header_first(leave_events
     assert read_values(story) == list(range(101))
 
 
+def undo_first_sync(spool):
+    """A slow cluster makes a writer sync its events. A power loss before that leaves no marker."""
+    for marker in spool.glob("*.synced"):
+        marker.unlink()
+
+
 def test_the_empty_files_of_a_power_loss_are_not_damage(start_job, shared_cluster, spool, flush_spool):
     assert start_job(shared_cluster.endpoint, "writer.append(0).result(); os._exit(0)").wait() == 0
+    undo_first_sync(spool)
     for path in spool.iterdir():
         os.truncate(path, 0)
     flush_spool()
@@ -308,6 +315,7 @@ def test_a_power_loss_that_keeps_only_the_segment_is_not_damage(
     start_job, shared_cluster, story, spool, flush_spool, keeps_size
 ):
     assert start_job(shared_cluster.endpoint, "writer.append(0).result(); writer.append(1); os._exit(0)").wait() == 0
+    undo_first_sync(spool)
     (header,) = spool.glob("*.spool")
     header.write_bytes(bytes(header.stat().st_size * keeps_size))
     flush_spool()

@@ -38,13 +38,12 @@ AppendWorkload::Writer AppendWorkload::create_writer(const std::string& story) {
     entry->second = std::min(entry->second, retry_horizon);
   };
   const bool is_ordered = random_.draw_bool(0.8);
-  const StoryWriterOptions options{
-      .is_ordered = is_ordered,
-      .timeout = random_.draw_choice<Duration>({300ms, 2s, 10s}),
-      .waits_for_tick = random_.draw_bool(0.7),
-      .shares_deadline = is_ordered && random_.draw_bool(0.3),
-      .on_failure = on_failure,
-      .on_stop = [](const Error&) { STORYLOG_COVER("workload.writer_stopped"); }};
+  const StoryWriterOptions options{.is_ordered = is_ordered,
+                                   .timeout = random_.draw_choice<Duration>({300ms, 2s, 10s}),
+                                   .waits_for_tick = random_.draw_bool(0.7),
+                                   .shares_deadline = is_ordered && random_.draw_bool(0.3),
+                                   .on_failure = on_failure,
+                                   .on_stop = [](const Error&) { STORYLOG_COVER("workload.writer_stopped"); }};
   return {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
           .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
 }
@@ -217,8 +216,8 @@ void AppendWorkload::submit_call(size_t call_index, std::optional<Timestamp> id_
     if (!result && result.error().code == ErrorCode::kOutcomeUnknown && random_.draw_bool(0.7))
       schedule_resend(call_index, writer);
   };
-  writer.writer->append_valid_event(client::make_event_view(event), client::get_retry_horizon(event),
-                                    timeout, on_result);
+  writer.writer->append_valid_event(client::make_event_view(event), client::get_retry_horizon(event), timeout,
+                                    on_result);
 }
 
 // The longer delays exceed a short retention.

@@ -305,8 +305,9 @@ struct SharedDeadlineTest : StoryWriterTest {
       failed_payloads.emplace_back(event.payload);
     };
     const auto on_stop = [this](const Error&) { failure_counts_at_stops.push_back(failed_payloads.size()); };
-    writer.emplace(session, "chronicle/story",
-                   StoryWriterOptions{.timeout = 8s, .shares_deadline = true, .on_failure = on_failure, .on_stop = on_stop});
+    writer.emplace(
+        session, "chronicle/story",
+        StoryWriterOptions{.timeout = 8s, .shares_deadline = true, .on_failure = on_failure, .on_stop = on_stop});
     open_story();
   }
 
