@@ -70,6 +70,14 @@ bool ClaimCall::require_status(bool is_needed) {
   return false;
 }
 
+bool ClaimCall::require_lease_clock() {
+  if (!store_.get_table().has_unconfirmed_expiry(store_.read_clocks()) || std::exchange(has_confirmed_clock_, true))
+    return true;
+  start_wait("no coordinator has confirmed that the leases were running");
+  leader_.partition.keeper.claims.coordinator_probe.confirm_availability(scope_.bind([this] { end_wait({}); }));
+  return false;
+}
+
 bool ClaimCall::require_ids(bool needs_claim_id) {
   const StoredShard& shard = store_.get_shard();
   std::vector operation_ids = {format_finish_id(request_.claim_id)};
@@ -97,7 +105,7 @@ bool ClaimCall::require_ids(bool needs_claim_id) {
 bool ClaimCall::require_record() {
   if (const ClaimRecord* record = store_.find_record(request_.claim_id)) {
     const Duration lead = request_.requests_bound && record->phase == ClaimPhase::kFinished ? kMaxStampBoundLead : 0s;
-    return require_status(store_.may_have_expired(record->updated_at, lead));
+    return require_status(store_.may_have_expired(record->get_retention_start(), lead));
   }
   if (!require_ids(/*needs_claim_id=*/true)) return false;
   const StoredShard& shard = store_.get_shard();
@@ -159,10 +167,11 @@ void ClaimCall::decide_change() {
   const ClaimDecision decision = decide_claim_change(request_, current, store_.get_table(), store_.read_clocks());
   if (decision.error) return fail_call(*decision.error);
   if (!decision.stores_event) {
+    if (decision.verdict != ClaimVerdict::kApplied && !require_lease_clock()) return;
     // A member may have ended.
     const bool may_have_room = decision.verdict == ClaimVerdict::kPoolFull &&
                                !store_.get_table().get_entries().empty() &&
-                               store_.may_have_expired(store_.get_table().get_min_updated_at());
+                               store_.may_have_expired(store_.get_table().get_min_retention_start());
     if (require_status(may_have_room)) finish_call(decision.verdict);
     return;
   }
@@ -275,10 +284,7 @@ void ClaimCall::store_take(const ClaimDecision& decision) {
   const StoredShard& shard = store_.get_shard();
   ClaimEventWriter& writer = store_.get_writer();
   writer.prepare_entry();
-  for (const ClaimRecord& revoked : decision.revoked) {
-    store_.store_checkpoint(revoked);
-    leader_.proposer.request_entry();
-  }
+  for (const ClaimRecord& revoked : decision.revoked) store_.store_checkpoint(revoked);
   const ClaimRecord* current = store_.find_record(request_.claim_id);
   const ClaimSummary& summary = store_.get_summary();
   const Timestamp lost_through = std::max(summary.lost_through, shard.record.lost_through);
@@ -317,8 +323,8 @@ void ClaimCall::store_update() {
   }
   if (request_.result_kind) {
     const Timestamp stamp = writer.allocate_stamp();
-    writer.store_event(
-        {stamp, writer.generate_id(stamp), *request_.result_kind, current.run_id, request_.payload.value_or("")});
+    const std::string payload = request_.event_payload.value_or(request_.payload.value_or(""));
+    writer.store_event({stamp, writer.generate_id(stamp), *request_.result_kind, current.run_id, payload});
   }
   const ClaimTime time = store_.allocate_stamp();
   store_.store_event(make_update_event(request_, current, time),
@@ -329,7 +335,14 @@ void ClaimCall::store_update() {
 }
 
 void ClaimCall::store_confirmation() {
+  // An expired member may have been renewed during the wait.
+  const std::optional<std::vector<ClaimRecord>> revoked_members =
+      request_.pool.empty() ? std::vector<ClaimRecord>()
+                            : store_.get_table().plan_admission(request_.pool, request_.pool_limit, request_.claim_id,
+                                                                store_.read_clocks());
+  if (!revoked_members) return finish_call(ClaimVerdict::kPoolFull);
   store_.get_writer().prepare_entry();
+  for (const ClaimRecord& revoked : *revoked_members) store_.store_checkpoint(revoked);
   const ClaimTime time = store_.allocate_stamp();
   store_.store_event(make_confirmation_event(pending_record_, time),
                      store_.get_writer().generate_id(time.partition_clock), time.partition_clock);
