@@ -1,11 +1,12 @@
 """Measures how many events per second one Python process appends and replays, and verifies the replay."""
 
 import argparse
+import itertools
 import json
 import random
 import time
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable
 from typing import TypeVar
 
 import storylog
@@ -22,7 +23,21 @@ def generate_payloads(event_count: int, payload_bytes: int) -> list[bytes]:
     ]
 
 
-def append_payloads(story: storylog.Story, payloads: Sequence[bytes]) -> None:
+def generate_dict(step: int) -> dict[str, object]:
+    """Return the metrics of a training step, which have about 1 KB of JSON."""
+    return {
+        "step": step,
+        "phase": "train",
+        "host": f"node-{step % 64:04}",
+        "checkpoint": f"/checkpoints/{random.randbytes(16).hex()}",
+        "is_warmup": step < 1000,
+        "metrics": {f"layer_{index}/grad_norm": random.random() for index in range(18)},
+        "token_counts": [random.randrange(100_000) for _ in range(16)],
+        "optimizer": {"name": "adamw", "learning_rate": 3e-4, "betas": (0.9, 0.95), "clip": None},
+    }
+
+
+def append_payloads(story: storylog.Story, payloads: Iterable[object]) -> None:
     with story.writer() as writer:
         for payload in payloads:
             writer.append(payload, kind="checkpoint", run_id="run-1")
@@ -56,6 +71,17 @@ def main() -> None:
             or [event.payload for event in result.events] != payloads
         ):
             raise SystemExit(f"story {story.path} does not hold exactly the appended events")
+        client.admin().delete_story(story.path)
+
+        # A job's dicts are new, and so in the CPU's cache.
+        dicts = [generate_dict(step) for step in range(256)]
+        story = client.story(f"python-throughput/{uuid.uuid4()}")
+        measure_rate(
+            "dict_append", lambda: append_payloads(story, itertools.islice(itertools.cycle(dicts), len(payloads)))
+        )
+        texts = itertools.cycle(json.dumps(value, separators=(",", ":")).encode() for value in dicts)
+        if sum(event.payload == text for event, text in zip(story.scan(), texts, strict=False)) != len(payloads):
+            raise SystemExit(f"story {story.path} does not hold exactly the appended dicts")
         client.admin().delete_story(story.path)
     print(json.dumps(rates))
 

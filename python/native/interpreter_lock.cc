@@ -13,13 +13,18 @@ thread_local PyThreadState* released_thread_state = nullptr;
 
 void release_gil() { released_thread_state = PyEval_SaveThread(); }
 
-void acquire_gil() {
+template <typename Function>
+auto call_interpreter(const Function& function) {
   try {
-    PyEval_RestoreThread(std::exchange(released_thread_state, nullptr));
+    return function();
   } catch (const abi::__forced_unwind&) {
     // A finalizing interpreter ends the thread with pthread_exit, which must not unwind frames that use Python.
     while (true) pause();
   }
+}
+
+void acquire_gil() {
+  call_interpreter([] { PyEval_RestoreThread(std::exchange(released_thread_state, nullptr)); });
 }
 
 }  // namespace
@@ -27,6 +32,12 @@ void acquire_gil() {
 ScopedGilRelease::ScopedGilRelease() { release_gil(); }
 
 ScopedGilRelease::~ScopedGilRelease() { acquire_gil(); }
+
+pybind11::object call_function(pybind11::handle function, pybind11::handle argument) {
+  PyObject* result = call_interpreter([&] { return PyObject_CallOneArg(function.ptr(), argument.ptr()); });
+  if (result == nullptr) throw pybind11::error_already_set();
+  return pybind11::reinterpret_steal<pybind11::object>(result);
+}
 
 void check_signals() {
   const bool was_released = released_thread_state != nullptr;

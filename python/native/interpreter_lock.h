@@ -20,6 +20,9 @@ auto call_without_gil(const Function& function) {
   return function();
 }
 
+// Calls a Python function, and throws what it raises. A daemon thread that wakes in it during shutdown never returns.
+pybind11::object call_function(pybind11::handle function, pybind11::handle argument);
+
 // Runs pending signal handlers, and throws what they raise. The calling Python thread need not hold the GIL.
 void check_signals();
 

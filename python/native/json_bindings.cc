@@ -1,11 +1,8 @@
 #include "json_bindings.h"
 
-#include <set>
-
 #include "conversion.h"
 #include "core/names.h"
 #include "json/json_forms.h"
-#include "json/json_normalizer.h"
 
 namespace storylog::python {
 namespace {
@@ -22,24 +19,6 @@ std::optional<Timestamp> get_optional_timestamp(const py::object& object, const 
 std::string_view get_text(const py::object& event, const char* name) {
   const py::object value = event.attr(name);
   return value.is_none() ? std::string_view() : value.cast<std::string_view>();
-}
-
-// Returns whether the json module may have made `key` of a number, a bool or None.
-bool is_converted_key(std::string_view key) {
-  return key.find_first_not_of("0123456789-+.e") == std::string_view::npos || key == "null" || key == "true" ||
-         key == "false" || key == "NaN" || key.ends_with("Infinity");
-}
-
-// Returns false if no object of `text`, the json module's compact output, has a member name twice.
-bool may_repeat_key(std::string_view text) {
-  std::set<std::string_view> keys;
-  for (size_t colon = text.find(':'); colon != std::string_view::npos; colon = text.find(':', colon + 1)) {
-    if (colon < 2 || text[colon - 1] != '"') continue;
-    const size_t start = text.rfind('"', colon - 2) + 1;
-    const std::string_view key = text.substr(start, colon - 1 - start);
-    if (is_converted_key(key) && !keys.insert(key).second) return true;
-  }
-  return false;
 }
 
 std::string format_event_json(const py::object& event) {
@@ -71,8 +50,6 @@ std::string format_verdict_json(const py::object& verdict) {
 
 void bind_json_forms(py::module_& module) {
   module.def("is_valid_utf8", is_valid_utf8);
-  module.def("may_repeat_key", may_repeat_key);
-  module.def("normalize_json", [](std::string_view text) { return py::bytes(normalize_json(text)); });
   module.def("format_event_json", format_event_json);
   module.def("format_verdict_json", format_verdict_json);
 }

@@ -9,6 +9,7 @@
 #include "exit_bindings.h"
 #include "interpreter_lock.h"
 #include "json_bindings.h"
+#include "payload_encoder.h"
 
 namespace storylog::python {
 namespace {
@@ -232,6 +233,7 @@ PYBIND11_MODULE(_native, module) {
   bind_event_columns(module);
   bind_exit(module);
   bind_json_forms(module);
+  bind_payload_encoder(module);
   module.def("has_spool", [](const std::optional<std::string>& directory) {
     return !client::select_spool_directory(directory).empty();
   });

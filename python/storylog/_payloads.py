@@ -25,7 +25,6 @@ _TEXT_TYPES = (uuid.UUID, decimal.Decimal, fractions.Fraction, ipaddress.IPv4Add
 _TEXT_TYPE_NAMES = {("numpy", "dtype"), ("numpy", "longdouble"), ("torch", "device"), ("torch", "dtype")}
 # The form that src/json/json_normalizer.h specifies.
 _NON_FINITE_NUMBER = re.compile(rb'(?<!\\)"(NaN|-?Infinity)"\t(?!\s*:)')
-_SURROGATE = re.compile("[\ud800-\udfff]")
 _SECONDS_PER_NUMPY_UNIT = {"W": 604800, "D": 86400, "h": 3600, "m": 60} | {
     unit: fractions.Fraction(1, 1000**index) for index, unit in enumerate(["s", "ms", "us", "ns", "ps", "fs", "as"])
 }
@@ -34,10 +33,9 @@ _SECONDS_PER_NUMPY_UNIT = {"W": 604800, "D": 86400, "h": 3600, "m": 60} | {
 def encode_payload(payload: object) -> bytes:
     if isinstance(payload, str):
         return _encode_text(payload)
-    if isinstance(payload, bytearray | memoryview):
+    if isinstance(payload, (bytearray, memoryview)):
         return bytes(payload)
-    text = _encode_json_bytes(payload)
-    return _native.normalize_json(text) if b"NaN" in text or b"Infinity" in text else text
+    return _encode_normalized_json(payload)
 
 
 def decode_json(payload: bytes) -> Any:
@@ -48,21 +46,6 @@ def encode_json(value: object) -> str:
     return _encode_json_bytes(value).decode()
 
 
-def _encode_json_bytes(value: object) -> bytes:
-    # The encoder has no hook for keys. It refuses some, and others can have the same text.
-    try:
-        text = _ENCODER.encode(value).encode()
-        if not _native.may_repeat_key(text):
-            return text
-    except (TypeError, UnicodeEncodeError):
-        pass
-    return _encode_text(_ENCODER.encode(_convert_recursively(value)))
-
-
-def _has_surrogate(text: str) -> bool:
-    return not text.isascii() and _SURROGATE.search(text) is not None
-
-
 def _encode_text(text: str) -> bytes:
     try:
         return text.encode()
@@ -70,19 +53,22 @@ def _encode_text(text: str) -> bytes:
         return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace").encode()
 
 
-def _convert_recursively(value: object) -> object:
-    if value is None or isinstance(value, str | int | float):
-        return value
-    if isinstance(value, list | tuple):
-        return [_convert_recursively(element) for element in value]
-    if isinstance(value, dict) and all(isinstance(key, str) and not _has_surrogate(key) for key in value):
-        return {key: _convert_recursively(member) for key, member in value.items()}
-    return _convert_recursively(_convert_value(value))
+def _list_items(mapping: Any) -> list[tuple[object, object]]:
+    return list(mapping.items())
 
 
 def _convert_key(key: object) -> str:
-    key = _convert_recursively(key)
-    return _encode_text(key if isinstance(key, str) else encode_json(key)).decode()
+    if isinstance(key, str):
+        return _encode_text(key).decode()
+    if key is None or isinstance(key, int | float | list | tuple | dict):
+        return encode_json(key)
+    return _convert_key(_convert_value(key))
+
+
+def _convert_mapping(mapping: Any) -> object:
+    pairs = [(_convert_key(key), member) for key, member in mapping.items()]
+    members = dict(pairs)
+    return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated key.
 
 
 def _get_attributes(value: object, fields: Iterable[Any]) -> dict[str, object]:
@@ -90,7 +76,7 @@ def _get_attributes(value: object, fields: Iterable[Any]) -> dict[str, object]:
 
 
 def _convert_value(value: Any) -> object:
-    """Convert one level of a value that the json module does not know."""
+    """Convert one level of a value that is not of a JSON type."""
     if isinstance(value, type | types.FunctionType | types.BuiltinFunctionType):
         return f"{value.__module__}.{value.__qualname__}"
     if isinstance(value, enum.Enum):
@@ -104,9 +90,7 @@ def _convert_value(value: Any) -> object:
     if isinstance(value, argparse.Namespace | types.SimpleNamespace):
         return vars(value)
     if hasattr(value, "items"):
-        pairs = [(_convert_key(key), member) for key, member in value.items()]
-        members = dict(pairs)
-        return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated key.
+        return _convert_mapping(value)
     numpy = sys.modules.get("numpy")
     if numpy and isinstance(value, numpy.matrix):  # Its rows are matrices too.
         return numpy.asarray(value)
@@ -169,4 +153,5 @@ def _get_sort_key(element: object) -> tuple[float, str]:
     return element if isinstance(element, int | float) and element == element else 0, encode_json(element)
 
 
-_ENCODER = json.JSONEncoder(ensure_ascii=False, separators=(",", ":"), default=_convert_value)
+_encode_json_bytes = _native.create_json_encoder(_convert_value, _convert_mapping, _list_items, _encode_text, False)
+_encode_normalized_json = _native.create_json_encoder(_convert_value, _convert_mapping, _list_items, _encode_text, True)

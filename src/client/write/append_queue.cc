@@ -412,8 +412,8 @@ void AppendQueue::expire_batches(ShardId shard, MonotonicTime now, const Error& 
 
 void AppendQueue::finish_event(const EventView& event, PendingAppend& append, const DeliveryState& delivery,
                                size_t size_bytes, AppendResult&& result) {
-  FinishedAppend& finished =
-      finished_appends_.emplace_back(std::move(append.callback), std::move(result), append.index, size_bytes);
+  FinishedAppend& finished = finished_appends_.emplace_back(
+      FinishedAppend{std::move(append.callback), std::move(result), append.index, size_bytes});
   if (finished.result) return;
   const ErrorCode code = finished.result.error().code;
   if (append.reports_failure) {

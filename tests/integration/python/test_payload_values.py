@@ -5,6 +5,8 @@ import decimal
 import enum
 import json
 import math
+import random
+import struct
 import uuid
 from datetime import date, datetime, timedelta
 from pathlib import Path
@@ -12,6 +14,7 @@ from pathlib import Path
 import pytest
 
 import storylog
+from storylog._payloads import encode_payload
 from support.http_client import HttpClient, make_story_url
 
 
@@ -75,3 +78,42 @@ def test_text_that_is_cut_inside_a_surrogate_pair_is_stored(shared_cluster, stor
     story.append("cut \ud83d")
     shared_cluster.append_events(story.path, [{"payload": "cut \ud83d"}])
     assert [event.payload.decode() for event in story.replay().events] == ["cut \ufffd"] * 2
+
+
+def test_payloads_have_the_bytes_that_the_json_module_writes():
+    """Earlier releases used that module, and a retry with other bytes would be a conflict."""
+    generator = random.Random(1)
+    floats = [value for (value,) in struct.iter_unpack("d", generator.randbytes(800_000)) if math.isfinite(value)]
+    floats += [
+        factor * 10.0**exponent for factor in (0.0, -0.0, 1, -1.5, 9.999999999999998) for exponent in range(-9, 25)
+    ]
+    integers = [sign * 2**bit_count + offset for sign in (1, -1) for bit_count in range(70) for offset in (-1, 0)]
+    ordered = collections.OrderedDict(a=1, b=2)
+    ordered.move_to_end("a")
+    containers = [ordered, {1: [], -(2**70): {}}, {1.5: (), None: True}, collections.namedtuple("Pair", "a b")(1, None)]
+    for payload in (floats, integers, [chr(code) * 9 for code in [*range(0x300), 0x2028, 0xFEFF, 0x1F600]], containers):
+        assert encode_payload(payload) == json.dumps(payload, ensure_ascii=False, separators=(",", ":")).encode()
+
+
+def test_a_cyclic_or_too_deep_payload_is_refused():
+    cyclic_payload = Configuration(Path("a"), {})
+    cyclic_payload.weights["self"] = [cyclic_payload]
+    with pytest.raises(ValueError, match="Circular reference"):
+        encode_payload(cyclic_payload)
+    deep_payload = []
+    for _ in range(100_000):
+        deep_payload = [deep_payload]
+    with pytest.raises(RecursionError):
+        encode_payload(deep_payload)
+
+
+def test_a_conversion_may_empty_the_containers_that_are_being_encoded():
+    class Clearer:
+        def tolist(self):
+            elements.clear()
+            payload.clear()
+            return 0
+
+    elements = [Clearer(), [1]]
+    payload = {"first": elements, "second": [2]}
+    assert encode_payload(payload) == b'{"first":[0],"second":[2]}'

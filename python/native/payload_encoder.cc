@@ -1,0 +1,213 @@
+// Encodes Python values as the json module does with ensure_ascii=False and without spaces. The bytes must never
+// change, because a retry with other bytes is a conflict. _payloads.py converts the types that are not JSON's own.
+#include "payload_encoder.h"
+
+#include <fmt/compile.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <optional>
+#include <span>
+
+#include "interpreter_lock.h"
+#include "json/json_normalizer.h"
+#include "json/json_string.h"
+
+namespace storylog::python {
+namespace {
+
+namespace py = pybind11;
+
+// Python functions of one argument.
+struct Converters {
+  py::object convert_value;    // Converts one level of an unknown value.
+  py::object convert_mapping;  // Returns a dict whose keys are valid text, or a list.
+  py::object list_items;       // Of a subclass of dict.
+  py::object encode_text;      // Replaces surrogates.
+};
+
+// Returns nullopt if `text` has a surrogate. The result lives as long as `text`.
+std::optional<std::string_view> try_view_text(PyObject* text) {
+  Py_ssize_t size_bytes = 0;
+  if (const char* bytes = PyUnicode_AsUTF8AndSize(text, &size_bytes)) return std::string_view(bytes, size_bytes);
+  if (PyErr_ExceptionMatches(PyExc_UnicodeEncodeError) == 0) throw py::error_already_set();
+  PyErr_Clear();
+  return std::nullopt;
+}
+
+class JsonEncoder {
+ public:
+  explicit JsonEncoder(const Converters& converters) : converters_(converters) {
+    constexpr size_t kTypicalTextBytes = 2048;
+    constexpr size_t kTypicalMemberCount = 60;
+    text_.reserve(kTypicalTextBytes);
+    members_.reserve(kTypicalMemberCount);
+    ancestors_.reserve(kTypicalMemberCount);
+  }
+
+  std::string_view get_text() const { return text_; }
+  bool has_non_finite_number() const { return has_non_finite_number_; }
+
+  void append_value(PyObject* value) {
+    if (PyUnicode_Check(value)) return append_text(value);
+    if (value == Py_None || PyBool_Check(value)) {
+      text_ += value == Py_None ? "null" : value == Py_True ? "true" : "false";
+    } else if (PyLong_Check(value)) {
+      append_integer(value);
+    } else if (PyFloat_Check(value)) {
+      append_float(PyFloat_AS_DOUBLE(value));
+    } else {
+      append_nested_value(value);
+    }
+  }
+
+ private:
+  struct Member {
+    py::object key;
+    py::object value;
+  };
+
+  struct RecursionGuard {
+    RecursionGuard() {
+      if (Py_EnterRecursiveCall(" while encoding a JSON object") != 0) throw py::error_already_set();
+    }
+    ~RecursionGuard() { Py_LeaveRecursiveCall(); }
+  };
+
+  void append_text(PyObject* text) {
+    if (const std::optional<std::string_view> view = try_view_text(text)) return append_json_string(text_, *view);
+    append_json_string(text_, call_function(converters_.encode_text, text).cast<std::string_view>());
+  }
+
+  void append_integer(PyObject* integer) {
+    int overflow = 0;
+    const auto value = PyLong_AsLongLongAndOverflow(integer, &overflow);
+    if (overflow == 0) {
+      const fmt::format_int digits(value);
+      text_.append(digits.data(), digits.size());
+      return;
+    }
+    const auto digits = py::reinterpret_steal<py::object>(PyLong_Type.tp_repr(integer));
+    if (!digits) throw py::error_already_set();
+    text_ += digits.cast<std::string_view>();
+  }
+
+  // Like float.__repr__, fmt writes the shortest digits, with an exponent if that is below -4 or above 15.
+  void append_float(double value) {
+    if (!std::isfinite(value)) {
+      has_non_finite_number_ = true;
+      text_ += std::isnan(value) ? "NaN" : value > 0 ? "Infinity" : "-Infinity";
+      return;
+    }
+    std::array<char, 32> buffer;
+    const char* end = fmt::format_to(buffer.data(), FMT_COMPILE("{}"), value);
+    text_.append(buffer.data(), end - buffer.data());
+    if (std::abs(value) < 1e16 && value == std::trunc(value)) text_ += ".0";
+  }
+
+  void append_nested_value(PyObject* value) {
+    if (std::ranges::find(ancestors_, value) != ancestors_.end()) throw py::value_error("Circular reference detected");
+    const RecursionGuard guard;
+    ancestors_.push_back(value);
+    if (PyDict_Check(value)) {
+      append_dict(value);
+    } else if (PyList_CheckExact(value) || PyTuple_CheckExact(value)) {
+      append_array(value);
+    } else if (PyList_Check(value) || PyTuple_Check(value)) {
+      append_array(call_function(reinterpret_cast<PyObject*>(&PyList_Type), value).ptr());
+    } else {
+      append_value(call_function(converters_.convert_value, value).ptr());
+    }
+    ancestors_.pop_back();
+  }
+
+  // A converter or another thread may change a container meanwhile, so this and the next function own its elements.
+  void append_array(PyObject* array) {
+    text_ += '[';
+    for (Py_ssize_t index = 0; index < PySequence_Fast_GET_SIZE(array); ++index) {
+      if (index > 0) text_ += ',';
+      append_value(py::reinterpret_borrow<py::object>(PySequence_Fast_GET_ITEM(array, index)).ptr());
+    }
+    text_ += ']';
+  }
+
+  void append_dict(PyObject* dict) {
+    const size_t first_index = members_.size();
+    add_members(dict);
+    const std::span members = std::span(members_).subspan(first_index);
+    const auto has_text_key = [](const Member& member) {
+      return PyUnicode_Check(member.key.ptr()) && try_view_text(member.key.ptr());
+    };
+    const auto has_integer_key = [](const Member& member) { return PyLong_CheckExact(member.key.ptr()); };
+    // Other keys may have equal texts.
+    if (std::ranges::all_of(members, has_text_key) || std::ranges::all_of(members, has_integer_key)) {
+      append_members(first_index, members_.size());
+    } else {
+      append_value(call_function(converters_.convert_mapping, dict).ptr());
+    }
+    members_.resize(first_index);
+  }
+
+  void add_members(PyObject* dict) {
+    if (PyDict_CheckExact(dict) || PyDict_GET_SIZE(dict) == 0) {
+      PyObject* key = nullptr;
+      PyObject* value = nullptr;
+      for (Py_ssize_t position = 0; PyDict_Next(dict, &position, &key, &value) != 0;)
+        members_.push_back({py::reinterpret_borrow<py::object>(key), py::reinterpret_borrow<py::object>(value)});
+      return;
+    }
+    for (const py::handle item : call_function(converters_.list_items, dict)) {
+      if (!PyTuple_Check(item.ptr()) || PyTuple_GET_SIZE(item.ptr()) != 2)
+        throw py::value_error("items must return 2-tuples");
+      members_.push_back({py::reinterpret_borrow<py::object>(PyTuple_GET_ITEM(item.ptr(), 0)),
+                          py::reinterpret_borrow<py::object>(PyTuple_GET_ITEM(item.ptr(), 1))});
+    }
+  }
+
+  void append_members(size_t first_index, size_t end_index) {
+    text_ += '{';
+    for (size_t index = first_index; index < end_index; ++index) {
+      if (index > first_index) text_ += ',';
+      if (PyObject* key = members_[index].key.ptr(); PyUnicode_Check(key)) {
+        append_text(key);
+      } else {
+        text_ += '"';
+        append_integer(key);
+        text_ += '"';
+      }
+      text_ += ':';
+      append_value(members_[index].value.ptr());
+    }
+    text_ += '}';
+  }
+
+  const Converters& converters_;
+  std::string text_;
+  bool has_non_finite_number_ = false;
+  std::vector<PyObject*> ancestors_;
+  std::vector<Member> members_;  // Of the dicts among `ancestors_`.
+};
+
+py::bytes encode_json(const Converters& converters, bool normalizes_numbers, py::handle value) {
+  JsonEncoder encoder(converters);
+  encoder.append_value(value.ptr());
+  std::string_view text = encoder.get_text();
+  if (normalizes_numbers && encoder.has_non_finite_number()) return {normalize_json(text)};
+  return {text.data(), text.size()};
+}
+
+}  // namespace
+
+void bind_payload_encoder(py::module_& module) {
+  module.def("create_json_encoder", [](py::object convert_value, py::object convert_mapping, py::object list_items,
+                                       py::object encode_text, bool normalizes_numbers) {
+    const Converters converters{std::move(convert_value), std::move(convert_mapping), std::move(list_items),
+                                std::move(encode_text)};
+    return py::cpp_function([converters, normalizes_numbers](py::handle value) {
+      return encode_json(converters, normalizes_numbers, value);
+    });
+  });
+}
+
+}  // namespace storylog::python
