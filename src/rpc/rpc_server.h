@@ -41,6 +41,8 @@ class ReplyChannel {
 
   void send_error(const Error& error) const;
   bool is_connected() const;
+  // Equal for the requests of one connection, and null once that is destroyed. Only for comparisons of equality.
+  const void* get_connection_key() const { return connection_.lock().get(); }
   // Returns the reply bytes that wait for this client to read them.
   size_t get_queued_bytes() const;
   // Returns all bytes that the connection has received, including those of an incomplete request, or 0 once it is gone.

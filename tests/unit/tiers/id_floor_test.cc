@@ -319,6 +319,7 @@ TEST_F(IdFloorTest, ExplicitStartBelowTheFloorIsExpiredIfTheLayoutIsOutdated) {
   Session& session = make_cut_off_session();
   set_retention(2s);
   reuse_id();
+  cut_keepers_from_metadata();
   reader_.emplace(session, std::vector<std::string>{kStoryPath}, ReplayOptions{.start = start});
   // After EXPIRED, only a coordinator can rule out that the path names a new story.
   session_->schedule_task(3s, [this] { simulator_.get_network().heal_all(); });
