@@ -34,12 +34,14 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [occurred-at](occurred-at.md): The time at which an event happened, in two bytes
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
+- [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
 
 ## Operation ids and claims
 
 - [keeper-state](keeper-state.md): The keeper's index, id table and snapshots
 - [id-registration](id-registration.md): Order and deduplication on a split story
+- [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
 - [expiring-ids](expiring-ids.md): Ids that expire during a call
@@ -78,6 +80,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
+- [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 
 ## Tiers and the archive
@@ -106,6 +109,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 ## Clients and packages
 
 - [client-writer](client-writer.md): Deadlines, retries and routing in the writer
+- [writer-queue](writer-queue.md): One queue in the writer
 - [client-cost](client-cost.md): What an event costs a client
 - [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage

@@ -27,8 +27,9 @@ class MergerDirectory {
   const NodeStatus* find_merger(DiskId disk) const;
   bool is_live(DiskId disk) const;
   bool is_draining(DiskId disk) const;
-  // Returns whether two `disks` belong to mergers on one machine.
-  bool share_machine(const std::vector<DiskId>& disks) const;
+  FailureDomain get_failure_domain() const { return listing_.failure_domain; }
+  // Returns whether two `disks` belong to mergers in one failure domain.
+  bool share_failure_domain(const std::vector<DiskId>& disks) const;
   // Returns whether this merger is draining, or was removed since.
   bool is_leaving() const { return is_leaving_; }
 
@@ -36,6 +37,8 @@ class MergerDirectory {
   bool is_assigned_to_self(size_t task_index) const;
   // Divides the ids of all stories evenly between the live mergers. Returns this one's first and last, if it is live.
   std::optional<std::pair<StoryId, StoryId>> find_own_story_range() const;
+  // Divides stories between the live mergers. While mergers join, a story only moves to one of the new ones.
+  bool is_first_in_rank(StoryId story) const;
 
   // Returns the live mergers that are not draining, suspended or unreachable, in cyclic name order from this one on.
   std::vector<const NodeRecord*> list_available_mergers(MergerOperation operation) const;
