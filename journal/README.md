@@ -34,6 +34,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [occurred-at](occurred-at.md): The time at which an event happened, in two bytes
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
+- [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
 
 ## Operation ids and claims
@@ -88,6 +89,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [tier-catalog](tier-catalog.md): The catalog, and the handoff between tiers
 - [merger-cost](merger-cost.md): What an event costs a merger
 - [archive-grace](archive-grace.md): An archive that loses confirmed uploads
+- [packs](packs.md): One story per archive object, published after its grace period
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
@@ -107,6 +109,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 ## Clients and packages
 
 - [client-writer](client-writer.md): Deadlines, retries and routing in the writer
+- [writer-queue](writer-queue.md): One queue in the writer
 - [client-cost](client-cost.md): What an event costs a client
 - [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage

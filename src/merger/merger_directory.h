@@ -10,7 +10,7 @@
 
 namespace storylog {
 
-enum class MergerOperation { kBuild, kStore, kKeepUploadCopy };
+enum class MergerOperation { kBuild, kStore, kPack };
 
 // A copy of a coordinator's list of mergers and partitions. A stale copy can only duplicate or delay work.
 class MergerDirectory {
@@ -27,13 +27,16 @@ class MergerDirectory {
   const NodeStatus* find_merger(DiskId disk) const;
   bool is_live(DiskId disk) const;
   bool is_draining(DiskId disk) const;
-  // Returns whether two `disks` belong to mergers on one machine.
-  bool share_machine(const std::vector<DiskId>& disks) const;
+  FailureDomain get_failure_domain() const { return listing_.failure_domain; }
+  // Returns whether two `disks` belong to mergers in one failure domain.
+  bool share_failure_domain(const std::vector<DiskId>& disks) const;
   // Returns whether this merger is draining, or was removed since.
   bool is_leaving() const { return is_leaving_; }
 
   // Divides numbered tasks evenly between the live mergers.
   bool is_assigned_to_self(size_t task_index) const;
+  // Divides the ids of all stories evenly between the live mergers. Returns this one's first and last, if it is live.
+  std::optional<std::pair<StoryId, StoryId>> find_own_story_range() const;
   // Divides stories between the live mergers. While mergers join, a story only moves to one of the new ones.
   bool is_first_in_rank(StoryId story) const;
 
@@ -46,6 +49,8 @@ class MergerDirectory {
   bool is_unreachable(const std::string& name) const { return unreachable_mergers_.contains(name); }
 
  private:
+  // Returns the number of live mergers that precede this one, if it is live, and that of all live ones.
+  std::pair<std::optional<size_t>, size_t> get_own_rank() const;
   void send_probe(const std::string& name);
   void stop_probing(const std::string& name);
 

@@ -106,7 +106,7 @@ void add_report_metrics(MetricSet& metrics, const MergerStatus& status) {
                      status.unpublished_bytes);
   metrics.add_sample("storylog_merger_archive_failing", "1 while the archive cannot be used, or writes to it fail.",
                      status.archive_error.has_value());
-  metrics.add_sample("storylog_merger_upload_copies", "Copies of archive objects that are in their grace period.",
+  metrics.add_sample("storylog_merger_upload_copies", "Copies of archive objects that a release before 0.5.0 has left.",
                      status.upload_copy_count);
   constexpr std::string_view kLossName = "storylog_merger_archive_lost_ranges";
   constexpr std::string_view kLossHelp = "1 for each range of a missing or damaged archive object, or a single 0.";
@@ -149,6 +149,8 @@ void add_report_metrics(MetricSet& metrics, const ClusterStatus& status) {
   metrics.add_sample("storylog_cluster_has_balancer", "1 if a coordinator holds the lease in etcd.",
                      !status.balancer.empty());
   metrics.add_sample("storylog_cluster_problems", "Problems that storylog status lists.", status.problems.size());
+  metrics.add_sample("storylog_cluster_tolerates_zone_loss", "1 if storylog status has tolerated_failure zone.",
+                     status.tolerated_failure == "zone");
   metrics.add_sample("storylog_cluster_partitions", "Partitions.", status.partition_count);
   metrics.add_sample("storylog_cluster_stories", "Stories.", status.story_count);
   metrics.add_sample("storylog_cluster_lagging_stories", "Stories that are behind.", status.lagging_story_count);

@@ -34,7 +34,10 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.coordinator.replace_after, {2s, 5s});
   options.merger.merge_after = random.draw_choice<Duration>({100ms, 500ms, 2s, 5s});
   options.merger.archive_after = random.draw_choice<Duration>({100ms, 500ms, 3s, 30s});
-  options.merger.archive_grace = random.draw_choice<Duration>({2s, 5s, 15s, options.merger.archive_grace});
+  options.merger.archive_grace =
+      random.draw_bool(0.1) ? options.merger.archive_grace : random.draw_choice<Duration>({200ms, 1s, 2s, 5s, 15s});
+  options.merger.permanent_pack_bytes = random.draw_choice<uint64_t>({1, 4 * kKiB, 64 * kKiB, 32 * kMiB});
+  options.merger.replaced_pack_grace_count = random.draw_choice({0, 0, 1, 30});
   vary_setting(random, options.merger.read_slice_bytes, {kKiB, 16 * kKiB});
   vary_setting(random, options.merger.repair_after, {2s});
   vary_setting(random, options.merger.collect_interval, {1s});
@@ -65,6 +68,15 @@ void draw_machines(SeededRandom& random, Scenario& scenario) {
   place_hosts(NodeRole::kKeeper, scenario.keeper_count, 2);
   place_hosts(NodeRole::kMerger, scenario.merger_count, scenario.has_archive ? 0 : 2);
   place_hosts(NodeRole::kCoordinator, scenario.coordinator_count, 0);
+}
+
+// A drain of a zone's only keeper would be a lasting problem. The replacement of a node still drains it.
+void draw_zones(SeededRandom& random, Scenario& scenario) {
+  scenario.zone_count = random.draw_choice<size_t>({3, 3, 3, 4});
+  scenario.keeper_count = random.draw_integer(scenario.zone_count + 1, 7);
+  if (scenario.merger_count > 0) scenario.merger_count = random.draw_integer(2, 5);
+  scenario.coordinator_count = random.draw_integer(1, 4);
+  scenario.has_drains = false;
 }
 
 void add_stories(Scenario& scenario, size_t story_count) {
@@ -137,6 +149,7 @@ Scenario draw_scenario(SeededRandom& random) {
   if (scenario.node_options.coordinator.acceptance_window == 0s && random.draw_bool(0.8))
     scenario.supplied_timestamp_delay = random.draw_duration({0s, scenario.fault_phase_duration * 3 / 2});
   scenario.has_leases = random.draw_bool();
+  if (scenario.machine_names.empty() && random.draw_bool(0.3)) draw_zones(random, scenario);
   return scenario;
 }
 

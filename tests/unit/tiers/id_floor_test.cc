@@ -284,6 +284,7 @@ TEST_F(IdFloorTest, DefaultStartMovesToTheFloorIfTheLayoutIsOutdated) {
   set_retention(2s);
   store_event("later", "later");
   reuse_id();
+  cut_keepers_from_metadata();
   reader_.emplace(session, std::vector<std::string>{kStoryPath}, ReplayOptions{});
   ASSERT_TRUE(read_events());
   EXPECT_THAT(payloads_, ElementsAre("later", "second"));
@@ -318,6 +319,7 @@ TEST_F(IdFloorTest, ExplicitStartBelowTheFloorIsExpiredIfTheLayoutIsOutdated) {
   Session& session = make_cut_off_session();
   set_retention(2s);
   reuse_id();
+  cut_keepers_from_metadata();
   reader_.emplace(session, std::vector<std::string>{kStoryPath}, ReplayOptions{.start = start});
   // After EXPIRED, only a coordinator can rule out that the path names a new story.
   session_->schedule_task(3s, [this] { simulator_.get_network().heal_all(); });

@@ -35,12 +35,18 @@ class TierCluster : public testing::Test {
   std::optional<ErrorCode> get_replay_error(std::optional<Tier> tier = std::nullopt);
 
   CatalogRecord get_catalog_record();
+  // The keepers can then confirm no cached layout.
+  void cut_keepers_from_metadata() {
+    for (const Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kKeeper) continue;
+      simulator_.get_network().cut_link(host.get_name(), SimulatedMetadata::kMachineName);
+      simulator_.get_network().cut_link(host.get_name(), "coordinator-0");
+    }
+  }
   // Returns once the events are published and the keepers have trimmed them.
   void wait_until_merged();
   // Returns once the events are in the archive and the mergers have removed their files.
   void wait_until_archived();
-  // Returns once the mergers have removed their upload copies too.
-  void wait_until_confirmed();
 
   std::vector<Host*> list_mergers();
   // Returns the merger that owned the story when it was created.
@@ -48,7 +54,6 @@ class TierCluster : public testing::Test {
   // Returns the mergers that store the story's first extent.
   std::vector<Host*> list_holders();
   size_t count_merged_files();
-  size_t count_upload_copies();
   size_t count_archive_objects();
   // Kills the process, and applies `damage` to each of its segment files before it restarts.
   static void damage_files(Host& merger, const std::function<void(std::string&)>& damage);
