@@ -37,6 +37,7 @@ class HistoryShape:
     story_count: int
     events_per_pack: int
     merger_count: int
+    run_day_count: int
 
     @property
     def packs_per_story(self) -> int:
@@ -98,7 +99,11 @@ class HistoryCluster:
         self.start_nodes()
         shape = self.shape
         arguments = [self.directory / "s3/archive", CHRONICLE, shape.day_count, PACKS_PER_YEAR, shape.events_per_pack]
-        arguments += [self.nodes.get_node("etcd-0")["address"], self.nodes.directory / "certificates"]
+        arguments += [
+            shape.run_day_count,
+            self.nodes.get_node("etcd-0")["address"],
+            self.nodes.directory / "certificates",
+        ]
         subprocess.run([BUILD_DIRECTORY / "bench_bin/write_history", *map(str, arguments)], check=True)
 
     def append_events(self, operation_id: str) -> None:

@@ -226,6 +226,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--days", nargs="+", type=int, default=[30, 365], help="lengths of history (default: 30 365)")
     parser.add_argument("--stories", type=int, default=60, help="default: 60")
     parser.add_argument("--events-per-pack", type=int, default=20, help="of 1 KB each (default: 20)")
+    parser.add_argument("--run-days", type=int, default=3650, help="a shorter run makes `latest` return more events")
     parser.add_argument("--mergers", type=int, default=3, help="default: 3")
     parser.add_argument("--agents", type=int, default=104, help="clients that read at once (default: 104)")
     parser.add_argument("--s3-delay-seconds", type=float, default=0.1, help="except in full scans (default: 0.1)")
@@ -238,7 +239,9 @@ def main() -> int:
     first_measurements: dict[str, Measurement] = {}
     violation_count = 0
     for day_count in arguments.days:
-        shape = HistoryShape(day_count, arguments.stories, arguments.events_per_pack, arguments.mergers)
+        shape = HistoryShape(
+            day_count, arguments.stories, arguments.events_per_pack, arguments.mergers, arguments.run_days
+        )
         with (
             tempfile.TemporaryDirectory(prefix="storylog-history-") as directory,
             run_history_cluster(Path(directory), shape) as cluster,

@@ -1,9 +1,11 @@
 // Gives every story of a chronicle an archived history, for bench/run_history.py.
-// Usage: write_history ARCHIVE_DIRECTORY CHRONICLE DAY_COUNT PACKS_PER_YEAR EVENTS_PER_PACK ETCD_ADDRESS CERTIFICATES
+// Usage: write_history ARCHIVE_DIRECTORY CHRONICLE DAY_COUNT PACKS_PER_YEAR EVENTS_PER_PACK RUN_DAYS
+//                      ETCD_ADDRESS CERTIFICATES
 //
 // The history starts at each story's creation, which must be DAY_COUNT days ago or earlier. The stories must have no
 // events. The packs and manifests are those of the product, but as small as EVENTS_PER_PACK makes them. Event N of a
-// story has the operation id "event-N". CERTIFICATES is that directory of a local cluster.
+// story has the operation id "event-N". Ten runs are active at a time, each for RUN_DAYS.
+// CERTIFICATES is that directory of a local cluster.
 #include <filesystem>
 #include <fstream>
 #include <future>
@@ -15,6 +17,7 @@
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_objects.h"
+#include "merger/files/rollup.h"
 #include "metadata/etcd/etcd_store.h"
 #include "metadata/records.h"
 #include "runtime/linux/linux_runtime.h"
@@ -33,6 +36,7 @@ struct HistoryOptions {
   int64_t pack_count = 0;
   Duration pack_duration{};
   int64_t events_per_pack = 0;
+  Duration run_duration{};
 };
 
 class StoryHistoryWriter {
@@ -50,31 +54,39 @@ class StoryHistoryWriter {
   }
 
  private:
-  EncodedSegment make_segment(int64_t pack_index) {
+  // What a manifest's derived parts are made of.
+  struct ExtentContent {
+    std::string run_table;
+    std::string records;  // They include the last event of each kind and run.
+  };
+
+  std::string make_records(int64_t pack_index) {
     const Timestamp start = story_.created_at + pack_index * options_.pack_duration;
+    const int64_t first_run = (start - story_.created_at) / options_.run_duration * kRunCount;
     std::string records;
     for (int64_t index = 0; index < options_.events_per_pack; ++index) {
       const int64_t number = pack_index * options_.events_per_pack + index;
-      const bench::PayloadHeader header{static_cast<uint32_t>(number % kRunCount),
+      const bench::PayloadHeader header{static_cast<uint32_t>(first_run + number % kRunCount),
                                         static_cast<uint64_t>(number / kRunCount)};
       const NewEvent event = generator_.generate_event(story_index_, header).event;
       append_event_record(records, {start + options_.pack_duration / options_.events_per_pack * index,
                                     fmt::format("event-{}", number), event.kind, event.run_id, event.payload});
     }
-    std::vector<EventView> events;
-    for (const EventView event : EventRecords(records)) events.push_back(event);
-    return encode_segment(story_.id, record_.merged_through, start + options_.pack_duration, events,
-                          build_id_section(events));
+    return records;
   }
 
   void write_pack(int64_t pack_index) {
-    EncodedSegment segment = make_segment(pack_index);
+    std::string records = make_records(pack_index);
+    std::vector<EventView> events;
+    for (const EventView event : EventRecords(records)) events.push_back(event);
+    const Timestamp end = story_.created_at + (pack_index + 1) * options_.pack_duration;
+    EncodedSegment segment = encode_segment(story_.id, record_.merged_through, end, events, build_id_section(events));
     std::string run_table = *read_run_table({&segment, 1});
     const Extent source{.start = segment.index.start, .end = segment.index.end};
     const Extent extent =
         write_files(encode_pack(story_, {&source, 1}, {std::move(segment)}, kPermanentGeneration, make_file_id()));
     STORYLOG_CHECK(append_extent(record_, extent));
-    run_tables_[extent.file] = std::move(run_table);
+    contents_[extent.file] = {std::move(run_table), std::move(records)};
   }
 
   // Returns whether any were due.
@@ -83,25 +95,35 @@ class StoryHistoryWriter {
     for (Manifest& manifest : manifests) {
       std::vector<std::string> tables;
       tables.reserve(manifest.extents.size());
-      for (const Extent& extent : manifest.extents) tables.push_back(run_tables_.extract(extent.file).mapped());
+      std::string records;
+      for (const Extent& extent : manifest.extents) {
+        const ExtentContent content = std::move(contents_.extract(extent.file).mapped());
+        tables.push_back(content.run_table);
+        records += content.records;
+      }
       manifest.run_table = *merge_run_tables(tables);
       const Extent extent = write_files(encode_manifest_pack(manifest, make_file_id()));
       STORYLOG_CHECK(replace_with_manifest(record_, manifest, extent));
-      run_tables_[extent.file] = manifest.run_table;
+      RollupEncoder rollup;
+      rollup.add_records(records);
+      write_file(make_pack_key(extent, kRollupSuffix), rollup.encode_object(extent));
+      contents_[extent.file] = {manifest.run_table, rollup.get_records()};
     }
     return !manifests.empty();
   }
 
-  // An ObjectStore would fsync each of a million files.
   Extent write_files(const EncodedUpload& upload) const {
     const Extent& extent = upload.get_first_extent();
-    const std::filesystem::path path = options_.archive_directory / make_archive_key(extent);
-    std::filesystem::create_directories(path.parent_path());
-    STORYLOG_CHECK(std::ofstream(path) << upload.bytes << std::flush &&
-                       std::ofstream(options_.archive_directory / make_summary_key(extent))
-                           << upload.summary_bytes << std::flush,
-                   "cannot write path={}", path.string());
+    write_file(make_archive_key(extent), upload.bytes);
+    write_file(make_summary_key(extent), upload.summary_bytes);
     return extent;
+  }
+
+  // An ObjectStore would fsync each of a million files.
+  void write_file(const std::string& key, const std::string& bytes) const {
+    const std::filesystem::path path = options_.archive_directory / key;
+    std::filesystem::create_directories(path.parent_path());
+    STORYLOG_CHECK(std::ofstream(path) << bytes << std::flush, "cannot write path={}", path.string());
   }
 
   SegmentFileId make_file_id() { return SegmentFileId{compute_hash64(view_bytes(++file_count_), story_.id.value)}; }
@@ -111,7 +133,7 @@ class StoryHistoryWriter {
   const uint32_t story_index_;
   bench::EventGenerator generator_;
   CatalogRecord record_;
-  std::map<SegmentFileId, std::string> run_tables_;  // Of the record's extents.
+  std::map<SegmentFileId, ExtentContent> contents_;  // Of the record's extents.
   uint64_t file_count_ = 0;
 };
 
@@ -166,13 +188,13 @@ void write_history(const HistoryOptions& options, const std::string& chronicle, 
 }  // namespace storylog
 
 int main(int argument_count, char** arguments) {
-  STORYLOG_CHECK(argument_count == 8, "see the usage in " __FILE__);
+  STORYLOG_CHECK(argument_count == 9, "see the usage in " __FILE__);
   const int64_t packs_per_year = std::stoll(arguments[4]);
   const storylog::HistoryOptions options{arguments[1], std::stoll(arguments[3]) * packs_per_year / 365,
                                          storylog::Duration(std::chrono::days(365)) / packs_per_year,
-                                         std::stoll(arguments[5])};
-  storylog::EtcdOptions etcd{.endpoints = {arguments[6]}};
-  const std::filesystem::path certificate_directory = arguments[7];
+                                         std::stoll(arguments[5]), std::chrono::days(std::stoll(arguments[6]))};
+  storylog::EtcdOptions etcd{.endpoints = {arguments[7]}};
+  const std::filesystem::path certificate_directory = arguments[8];
   etcd.tls.ca_file = certificate_directory / "ca.crt";
   etcd.tls.certificate_file = certificate_directory / "node.crt";
   etcd.tls.key_file = certificate_directory / "node.key";

@@ -63,7 +63,8 @@ struct Merger::Components {
   PackBuilder pack_builder{tiers};
   PackScheduler pack_scheduler{tiers};
   PackRequester pack_requester{tiers, policy};
-  PackCollector pack_collector{tiers, pack_requester};
+  RollupWriter rollup_writer{tiers, scans};
+  PackCollector pack_collector{tiers, pack_requester, rollup_writer};
   ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};

@@ -148,7 +148,7 @@ Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file,
 Result<std::string> read_archived_ranges(ObjectStore& store, const Extent& extent, const std::vector<ByteRange>& ranges,
                                          RewrittenFilePointer& rewritten) {
   if (!extent.is_pack()) return read_archived_ranges(store, extent.file, ranges, rewritten);
-  const std::string key = make_pack_key(extent);
+  const std::string key = make_pack_key(extent, is_rollup(extent) ? kRollupSuffix : kPackSuffix);
   Result<std::string> bytes =
       read_byte_ranges(ranges, [&](ByteRange range) { return store.read_object(key, range.offset, range.size_bytes); });
   if (bytes || bytes.error().code != ErrorCode::kNotFound) return bytes;

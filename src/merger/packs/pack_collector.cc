@@ -39,8 +39,8 @@ struct PackCollector::Page {
   bool has_failed = false;
 };
 
-PackCollector::PackCollector(Tiers& tiers, PackRequester& requester)
-    : tiers_(tiers), requester_(requester), timer_(tiers.runtime.create_timer()) {
+PackCollector::PackCollector(Tiers& tiers, PackRequester& requester, RollupWriter& rollups)
+    : tiers_(tiers), requester_(requester), rollups_(rollups), timer_(tiers.runtime.create_timer()) {
   if (tiers.archive.is_configured()) schedule_pass();
 }
 
@@ -110,6 +110,7 @@ void PackCollector::review_pack(const PagePointer& page, size_t index, const Tas
                                         });
     }
     record_state(*page, pack, *record, *state);
+    if (*state == SegmentState::kLive) rollups_.review_pack(pack, record);
     const ObjectInfo* object = pack.find_object();
     if (*state != SegmentState::kLive || object == nullptr || pack.find_object(kSummarySuffix)) return on_done();
     tiers_.archive.run_maintenance_job<void>([stored = ArchiveObject{pack.name.file, object->key, object->size_bytes}](

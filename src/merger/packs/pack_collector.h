@@ -5,17 +5,19 @@
 
 #include "merger/catalog/catalog_edits.h"
 #include "merger/packs/pack_requester.h"
+#include "merger/packs/rollup_writer.h"
 
 namespace storylog {
 
 // Lists the packs of this merger's share of the stories at a limited rate, and deletes the obsolete ones: expired, of a
-// deleted story, replaced, or rejected. It also restores missing summaries, and reports stories that need packing.
+// deleted story, replaced, or rejected. It also restores missing summaries and rollups, and reports stories that need
+// packing.
 //
 // Invariant: it deletes a pack only if a catalog record that was current after the listing proves it obsolete, or any
 // record proves it expired, and only once the archive's mirror has that record.
 class PackCollector {
  public:
-  PackCollector(Tiers& tiers, PackRequester& requester);
+  PackCollector(Tiers& tiers, PackRequester& requester, RollupWriter& rollups);
 
  private:
   struct Page;
@@ -35,6 +37,7 @@ class PackCollector {
 
   Tiers& tiers_;
   PackRequester& requester_;
+  RollupWriter& rollups_;
   StoryId last_story_;  // Of the running pass.
   uint64_t pass_count_ = 0;
   // A pass has found only live, permanent packs that end at or before these times. Most passes skip them.

@@ -9,7 +9,7 @@ constexpr size_t kCapacityBytes = 512 * kMiB;
 constexpr size_t kEntryOverheadBytes = 200;
 
 std::pair<SegmentFileId, uint64_t> make_block_key(const Extent& extent, const SegmentBlock& block) {
-  return {extent.file, extent.bytes.offset + block.bytes.offset};
+  return {extent.file, block.checksum};
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 namespace storylog {
 
 // Keeps compressed blocks whose checksums were verified, and lets concurrent reads of the same blocks share one fetch.
-// Files are immutable and their ids are never reused, so an entry cannot become outdated.
+// A key includes the checksum, so an entry cannot become outdated.
 class BlockCache {
  public:
   explicit BlockCache(SegmentFetcher& fetcher);
@@ -39,7 +39,7 @@ class BlockCache {
   }
 
  private:
-  using BlockKey = std::pair<SegmentFileId, uint64_t>;  // The file and the offset in it.
+  using BlockKey = std::pair<SegmentFileId, uint64_t>;  // The file and the block's checksum.
 
   void fetch_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback);
   void add_block(const Extent& extent, const SegmentBlock& block, std::string_view bytes);

@@ -97,6 +97,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
       if (selects_latest() || (request_.selection.mode != SelectionMode::kAll && !extent.excludes_loss))
         return add_extents(manifest.extents);
     } else if (uses_run_tables()) {
+      survey_.listed_manifests.push_back(extent);
       return add_table(extent, manifest.run_table);
     }
     survey_.unlisted_times.add_range(extent.start, extent.end);
@@ -129,6 +130,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
 
   void finish_survey() {
     if (!pending_extents_.empty()) survey_.end = pending_extents_.begin()->first;
+    std::erase_if(survey_.listed_manifests, [this](const Extent& extent) { return extent.end > survey_.end; });
     post_result(tiers_.runtime, std::move(callback_), std::move(survey_));
   }
 

@@ -16,6 +16,7 @@ struct ExtentSurvey {
   TimeSet unlisted_times;
   // A scan must visit these, because it reports them: lost ranges, and events outside the request's tier.
   TimeSet reported_times;
+  std::vector<Extent> listed_manifests;  // Those that end at or before `end`, and whose runs are in `run_table`.
 };
 
 // Surveys the request's range, or a prefix that is not empty if that takes until `deadline` or has very many runs.

@@ -106,7 +106,15 @@ void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentSurvey
   if (request.selection.mode == SelectionMode::kLatest) {
     targets.runs = make_latest_targets(std::move(*runs)).runs;
     add_times(targets.times, survey.unlisted_times);
-    return finish_plan(*attempt);
+    TimeSet run_times;
+    for (const RunSpan& span : targets.runs.spans) {
+      if (span.end > request.position.timestamp) run_times.add_range(span.start, span.end);
+    }
+    return rollups_.find_rollups(survey.listed_manifests, run_times, attempt->deadline,
+                                 [attempt](RollupsByEnd rollups) {
+                                   attempt->plan.rollups = std::move(rollups);
+                                   finish_plan(*attempt);
+                                 });
   }
 
   TimeSet matching_times = survey.unlisted_times;

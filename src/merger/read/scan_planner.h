@@ -4,18 +4,20 @@
 
 #include "merger/read/extent_survey.h"
 #include "merger/read/id_time_search.h"
+#include "merger/read/rollup_locator.h"
 #include "merger/read/segment_cache.h"
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
 
-// The parts of a request's range that a scan must read. It names times and no files, so segments may move meanwhile.
+// The parts of a request's range that a scan must read. It names times and no segments, so segments may move meanwhile.
 struct ScanPlan {
   CatalogRecordPointer record;
   Timestamp end;  // The scan stops here, and the request that continues gets a new plan.
   ReadTargets targets;
   TimeSet times;  // The union of the targets.
   IdTimes id_times;
+  RollupsByEnd rollups;  // They replace the segments of their ranges, which end at or before `end`.
 };
 using ScanPlanPointer = std::shared_ptr<const ScanPlan>;
 
@@ -30,7 +32,8 @@ bool starts_in_archive(const CatalogRecord& record, TimeRange range);
 // Plans the scans that have a filter or a selection, from the id index, the run tables and the segment indexes.
 class ScanPlanner {
  public:
-  ScanPlanner(Tiers& tiers, SegmentCache& segments) : tiers_(tiers), segments_(segments) {}
+  ScanPlanner(Tiers& tiers, SegmentCache& segments, RollupLocator& rollups)
+      : tiers_(tiers), segments_(segments), rollups_(rollups) {}
 
   static bool needs_plan(const ReadTierRequest& request);
   // Returns false if a plan without the archive is worth an attempt.
@@ -55,6 +58,7 @@ class ScanPlanner {
 
   Tiers& tiers_;
   SegmentCache& segments_;
+  RollupLocator& rollups_;
 };
 
 }  // namespace storylog

@@ -1,6 +1,7 @@
 #include "merger/read/scan_pool.h"
 
 #include "core/coverage.h"
+#include "merger/files/pack_key.h"
 #include "merger/read/record_refresher.h"
 #include "runtime/post_result.h"
 
@@ -139,6 +140,14 @@ void ScanPool::restart_call(CallIterator call, Freshness freshness) {
 }
 
 void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
+  if (!page && is_rollup(call->scan->get_failed_extent())) {
+    // Neither the error nor its repetition says anything about the events.
+    rollups_.report_failure(call->scan->get_failed_extent(), page.error());
+    ScanPlan plan = *call->scan->get_plan();
+    plan.rollups.clear();
+    call->plan = std::make_shared<const ScanPlan>(std::move(plan));
+    return restart_call(call, Freshness::kCached);
+  }
   // The segment may have moved. Unlike the attempts with a current record, this one works without etcd.
   if (!page && !std::exchange(call->has_refreshed_record, true)) {
     const auto on_refreshed = [this, call, error = page.error()](const Result<CatalogRecordPointer>& record) {
@@ -152,10 +161,10 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
   // The file can move during the retry of another error, so the first kDataLoss needs its own confirmation.
   const bool is_first_data_loss =
       !page && page.error().code == ErrorCode::kDataLoss && !std::exchange(call->has_seen_data_loss, true);
-  if (is_first_data_loss || (!page && call->failed_file != call->scan->get_failed_file())) {
+  if (is_first_data_loss || (!page && call->failed_file != call->scan->get_failed_extent().file)) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
-      call->failed_file = call->scan->get_failed_file();
+      call->failed_file = call->scan->get_failed_extent().file;
       return restart_call(call, Freshness::kCurrent);
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};

@@ -22,6 +22,7 @@ class ScanPool {
                  ReadTicketPointer ticket = std::make_shared<ReadTicket>());
   // Returns whether the read is slow only because of other reads, or of the archive's latency.
   bool is_making_progress(const ReadTicket& ticket) const;
+  RollupLocator& get_rollups() { return rollups_; }
 
  private:
   struct Call {
@@ -55,7 +56,8 @@ class ScanPool {
 
   Tiers& tiers_;
   SegmentCache segments_;
-  ScanPlanner planner_{tiers_, segments_};
+  RollupLocator rollups_{tiers_};
+  ScanPlanner planner_{tiers_, segments_, rollups_};
   FairQueue merged_plans_;
   FairQueue archive_plans_;
   FairQueue merged_scans_;

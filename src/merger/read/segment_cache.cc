@@ -13,6 +13,11 @@ struct SegmentTail {
   std::string bytes;
 };
 
+// Another version may write a lost rollup again, with other bytes.
+std::pair<SegmentFileId, uint64_t> make_key(const Extent& extent) {
+  return {extent.file, extent.bytes.offset + extent.bytes.size_bytes};
+}
+
 size_t estimate_memory_bytes(const SegmentIndex& index, const Extent& extent) {
   constexpr size_t kEntryOverheadBytes = 400;
   size_t size_bytes = kEntryOverheadBytes + extent.index_size_bytes;
@@ -31,13 +36,13 @@ bool SegmentCache::is_fetched_whole(const Extent& extent) {
 }
 
 SegmentCache::IndexPointer SegmentCache::find_index(const Extent& extent) {
-  const IndexPointer* index = indexes_.find({extent.file, extent.bytes.offset});
+  const IndexPointer* index = indexes_.find(make_key(extent));
   return index != nullptr ? *index : nullptr;
 }
 
 void SegmentCache::load_index(StoryId story, const Extent& extent, Callback<IndexPointer> callback) {
-  loads_.join_request({extent.file, extent.bytes.offset},
-                      std::bind_front(&SegmentCache::fetch_index, this, story, extent), std::move(callback));
+  loads_.join_request(make_key(extent), std::bind_front(&SegmentCache::fetch_index, this, story, extent),
+                      std::move(callback));
 }
 
 void SegmentCache::fetch_index(StoryId story, const Extent& extent, const Callback<IndexPointer>& callback) {
@@ -49,7 +54,7 @@ void SegmentCache::fetch_index(StoryId story, const Extent& extent, const Callba
   };
   const auto on_loaded = [this, extent, is_whole, callback](const Result<SegmentTail>& tail) {
     if (!tail) return callback(tail.error());
-    indexes_.insert({extent.file, extent.bytes.offset}, tail->index, estimate_memory_bytes(*tail->index, extent));
+    indexes_.insert(make_key(extent), tail->index, estimate_memory_bytes(*tail->index, extent));
     if (is_whole) blocks_.add_segment(extent, *tail->index, tail->bytes);
     callback(tail->index);
   };

@@ -25,7 +25,7 @@ class SegmentCache {
   BlockCache& get_blocks() { return blocks_; }
 
  private:
-  using Key = std::pair<SegmentFileId, uint64_t>;  // The file and the offset.
+  using Key = std::pair<SegmentFileId, uint64_t>;  // The file and the end of the segment in it.
 
   void fetch_index(StoryId story, const Extent& extent, const Callback<IndexPointer>& callback);
 

@@ -81,6 +81,7 @@ void TierScan::advance_pipeline() {
   while (true) {
     queue_planned_reads();
     deliver_page();
+    add_planned_rollups();
     if (located_segments_.empty() || segments_.size() + reads_.size() >= get_usable_window_size()) break;
     segments_.push_back(std::make_shared<PendingSegment>(std::move(located_segments_.front())));
     located_segments_.pop_front();
@@ -116,6 +117,15 @@ void TierScan::locate_segments() {
       window_size_ == kMaxWindowSize && (mode == SelectionMode::kAll || mode == SelectionMode::kLatest);
   tiers_.locator.list_segments(request_.story, located_through_, freshness_, scope_.bind(on_listing),
                                reads_many_manifests ? get_last_needed_end() : Timestamp());
+}
+
+void TierScan::add_planned_rollups() {
+  while (plan_ && !is_locating_ && located_through_ < end_) {
+    const auto rollup = plan_->rollups.upper_bound(located_through_);
+    if (rollup == plan_->rollups.end() || rollup->second.start > located_through_) return;
+    STORYLOG_COVER("merger.rollup_read");
+    add_located_segments({.segments = {rollup->second}});
+  }
 }
 
 void TierScan::add_located_segments(const SegmentListing& listing) {

@@ -52,8 +52,8 @@ class TierScan {
   const ScanPlanPointer& get_plan() const { return plan_; }
   // Returns where the scan stops, which may be before the request's end.
   Timestamp get_end() const { return end_; }
-  // After an error, returns the segment file that could not be read, if that was the cause.
-  SegmentFileId get_failed_file() const { return reads_.front()->extent.file; }
+  // After an error, returns the extent that could not be read. It has no file if the cause was another one.
+  const Extent& get_failed_extent() const { return reads_.front()->extent; }
 
  private:
   using QueryPointer = std::shared_ptr<const SegmentQuery>;
@@ -77,6 +77,7 @@ class TierScan {
   size_t get_usable_window_size() const;
   void advance_pipeline();
   void locate_segments();
+  void add_planned_rollups();
   void add_located_segments(const SegmentListing& listing);
   // Advances to the next time that the plan needs.
   void skip_unplanned_times();

@@ -4,6 +4,7 @@
 #include "client/read/range_reader.h"
 #include "client/read/shared_read_state.h"
 #include "merger/files/file_summary.h"
+#include "merger/files/pack_key.h"
 #include "schema/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -166,6 +167,76 @@ TEST_F(Query, SelectsExactlyAcrossManifests) {
   ASSERT_GT(get_catalog_record().extents.at(1).level, 0);
   append_round(20, 100);
   expect_exact_selections();
+}
+
+// The story has two manifests, and each of their packs has the last events of some runs.
+class RollupTest : public Query {
+ protected:
+  static constexpr size_t kPackCount = 34;
+
+  void SetUp() override {
+    options_.collect_interval = 2s;
+    options_.scrub_interval = 3650 * 24h;
+    start_cluster();
+    archive_rounds(kPackCount, 60, 200);
+    ASSERT_EQ(list_rollup_keys().size(), 2);
+  }
+
+  std::vector<std::string> list_rollup_keys() const {
+    std::vector<std::string> keys;
+    for (const auto& [key, bytes] : objects_) {
+      if (key.starts_with(make_pack_prefix(layout_.story.id)) && key.ends_with(kRollupSuffix)) keys.push_back(key);
+    }
+    return keys;
+  }
+
+  // Returns the number of archive reads.
+  size_t replay_latest_events() {
+    const ReplayOptions options{.latest = true};
+    const ReplayOutcome outcome = run_replay(options);
+    EXPECT_TRUE(outcome.verdict && outcome.verdict->complete);
+    EXPECT_EQ(outcome.operation_ids, list_expected_ids(options));
+    return outcome.read_count;
+  }
+
+  std::map<std::string, std::string>& objects_ = simulator_.get_object_store().get_objects();
+};
+
+TEST_F(RollupTest, LatestReadsNoPackOfAManifest) {
+  restart_mergers();
+  EXPECT_LT(replay_latest_events(), kPackCount / 2);
+  expect_exact_selections();
+}
+
+TEST_F(RollupTest, ALostOrDamagedRollupChangesNoAnswerAndIsWrittenAgain) {
+  const std::string key = list_rollup_keys().back();
+  const std::string original = objects_.at(key);
+  const std::vector<std::function<void(std::string&)>> damages = {
+      [&](std::string& /*bytes*/) { objects_.erase(key); },
+      [](std::string& bytes) { bytes.resize(5); },
+      [](std::string& bytes) { bytes.resize(bytes.size() / 2); },
+      [](std::string& bytes) { bytes.front() ^= 1; },
+      [](std::string& bytes) { bytes[100] ^= 1; },
+      [](std::string& bytes) { bytes.back() ^= 1; }};
+  for (const auto& damage : damages) {
+    for (Host* merger : list_mergers()) merger->process->kill();
+    damage(objects_.at(key));
+    replay_latest_events();
+    simulator_.run_for(10s);
+    ASSERT_TRUE(objects_.contains(key) && objects_.at(key) == original) << &damage - damages.data();
+  }
+}
+
+TEST_F(RollupTest, NoRollupOutlivesItsExpiredEvents) {
+  const std::vector<std::string> keys = list_rollup_keys();
+  const Timestamp cutoff = std::next(events_.begin(), 120)->first;
+  ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->call_coordinator(SetRetentionRequest{kStoryPath, simulator_.get_time() - cutoff}, 10s, callback);
+  }));
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().expired_through > Timestamp(); }, 1min));
+  simulator_.run_for(6s);
+  ASSERT_EQ(get_catalog_record().extents.front().start, Timestamp());
+  EXPECT_THAT(list_rollup_keys(), testing::ElementsAre(keys.back()));
 }
 
 TEST_F(Query, SelectsExactlyInJoinedPacks) {
