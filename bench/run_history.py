@@ -90,7 +90,8 @@ async def run_agents(cluster: HistoryCluster, agent_count: int, options: dict[st
 
 def check_agents(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:
     last_day = {"kinds": ["crash"], "start": cluster.end_time_ns - SECONDS_PER_DAY * 10**9}
-    for name, options in {"latest": {"latest": True}, "a day's crashes": last_day}.items():
+    options_by_name: dict[str, dict[str, Any]] = {"latest": {"latest": True}, "a day's crashes": last_day}
+    for name, options in options_by_name.items():
         cluster.restart_nodes()
         cluster.s3.start_interval(arguments.s3_delay_seconds)
         figures = asyncio.run(run_agents(cluster, arguments.agents, options))

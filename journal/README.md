@@ -41,6 +41,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [keeper-state](keeper-state.md): The keeper's index, id table and snapshots
 - [id-registration](id-registration.md): Order and deduplication on a split story
+- [buffered-ids](buffered-ids.md): Indexing small segments without a file for each
 - [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
@@ -80,6 +81,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
+- [rollups](rollups.md): Answering `latest` without reading every finished run's pack
 - [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 

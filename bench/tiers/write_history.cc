@@ -18,6 +18,7 @@
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_objects.h"
 #include "merger/files/rollup.h"
+#include "merger/packs/pack_plan.h"
 #include "metadata/etcd/etcd_store.h"
 #include "metadata/records.h"
 #include "runtime/linux/linux_runtime.h"
@@ -91,8 +92,10 @@ class StoryHistoryWriter {
 
   // Returns whether any were due.
   bool write_manifests() {
-    std::vector<Manifest> manifests = plan_manifests(story_.id, record_);
-    for (Manifest& manifest : manifests) {
+    const std::vector<PackPlan> plans = plan_packs(record_, {}, [](const Extent& /*extent*/) { return false; });
+    for (const PackPlan& plan : plans) {
+      STORYLOG_CHECK(plan.is_manifest);
+      Manifest manifest{story_.id, plan.sources};
       std::vector<std::string> tables;
       tables.reserve(manifest.extents.size());
       std::string records;
@@ -103,13 +106,13 @@ class StoryHistoryWriter {
       }
       manifest.run_table = *merge_run_tables(tables);
       const Extent extent = write_files(encode_manifest_pack(manifest, make_file_id()));
-      STORYLOG_CHECK(replace_with_manifest(record_, manifest, extent));
+      STORYLOG_CHECK(replace_with_pack(record_, plan.sources, extent));
       RollupEncoder rollup;
       rollup.add_records(records);
       write_file(make_pack_key(extent, kRollupSuffix), rollup.encode_object(extent));
       contents_[extent.file] = {manifest.run_table, rollup.get_records()};
     }
-    return !manifests.empty();
+    return !plans.empty();
   }
 
   Extent write_files(const EncodedUpload& upload) const {

@@ -114,6 +114,7 @@
 - [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
 - [http-slow-reader](http-slow-reader.md): An HTTP replay was cut off although its client read
 - [id-read-after-accepted-loss](id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
+- [id-read-omits-lost-range](id-read-omits-lost-range.md): A read by id omitted a lost range that a holder had indexed as empty
 - [id-twice-after-slow-now](id-twice-after-slow-now.md): A replay had an operation id twice if a retention was set while it resolved `now`
 - [id-twice-in-one-replay](id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/hash.h"
+#include "core/story_position.h"
 #include "core/units.h"
 #include "storage/segment/segment_writer.h"
 

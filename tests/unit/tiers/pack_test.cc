@@ -57,7 +57,7 @@ class Packs : public ArchiveCluster {
     simulator_.run_for(70 * options_.collect_interval + 40 * options_.archive_grace);
     const std::vector<ListedPack> packs = list_story_packs();
     EXPECT_EQ(packs.size(), count_live_packs(get_catalog_record().extents));
-    for (const ListedPack& pack : packs) EXPECT_EQ(pack.objects.size(), 2);
+    for (const ListedPack& pack : packs) EXPECT_EQ(pack.objects.size(), pack.name.level > 0 ? 3 : 2);
   }
 };
 
