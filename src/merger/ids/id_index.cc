@@ -89,8 +89,8 @@ void IdIndex::add_ids(IdFileDirectory::Draft draft, const Callback<void>& callba
 void IdIndex::add_preceding_files(IdFileDirectory::Draft& draft, bool is_written) const {
   const Timestamp new_start = draft.range.start;
   const std::vector<IdFilePointer> id_files = get_state(draft.slice).id_files;
-  for (auto next = id_files.rbegin(); next != id_files.rend(); ++next) {
-    const IdFile& id_file = **next;
+  for (size_t index = id_files.size(); index-- > 0;) {
+    const IdFile& id_file = *id_files[index];
     if (id_file.range.end > new_start) continue;
     if (id_file.range.end < draft.range.start) return;
     // The buffered file overlaps one that was written while it was being extended.
@@ -98,7 +98,7 @@ void IdIndex::add_preceding_files(IdFileDirectory::Draft& draft, bool is_written
       draft.range.start = id_file.range.end;
       return;
     }
-    draft.id_files.push_back(*next);
+    draft.id_files.push_back(id_files[index]);
     draft.range.start = id_file.range.start;
     if (!id_file.buffered_locations) return;
   }

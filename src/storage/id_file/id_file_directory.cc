@@ -152,9 +152,10 @@ Result<IdFilePage> IdFileDirectory::read_page(const IdFile& id_file, IdSlice sli
 Result<void> IdFileDirectory::find_keys(const IdFile& id_file, std::span<const IdKey> keys,
                                         std::vector<IdLocation>& matches) const {
   if (id_file.buffered_locations) {
+    const std::vector<IdLocation>& locations = *id_file.buffered_locations;
     for (const IdKey key : keys) {
-      std::ranges::copy(std::ranges::equal_range(*id_file.buffered_locations, key, {}, &IdLocation::key),
-                        std::back_inserter(matches));
+      auto location = std::ranges::lower_bound(locations, key, {}, &IdLocation::key);
+      for (; location != locations.end() && location->key == key; ++location) matches.push_back(*location);
     }
     return {};
   }
