@@ -47,7 +47,8 @@ have no successor, because it no longer does. `ExpiryContinuesWhileTheMetadataSt
 Tests detect the other twelve mutations. `tests/fault/test_expiry_faults.py` runs a cut between keepers, failures of coordinators and etcd, and a slow lookup on real processes.
 
 **A wrong guess.** A pause of all nodes was expected to detect the removal of the 5 s limit on a step. It did not, probably because the confirmed time stops after 3 s, which makes the
-next step a gap anyway. Writes that take 4 s each do detect it. They also show a cost: with an etcd that slow, nothing expires.
+next step a gap anyway. Writes that take 4 s each do detect it. They also showed a cost: with an etcd that slow, nothing expired.
+The limit now applies between two of the writer's rounds, four times a second, which detects a pause as well. Other coordinators wait for three of the last step's lengths before they take over.
 
 ## Migration
 

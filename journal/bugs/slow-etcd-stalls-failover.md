@@ -16,13 +16,18 @@ The etcd client hedges its requests, so a dead member delays nothing further.
 An independent tester measured that delay after a fast claim too, which led to the condition (`ACandidateThatLosesTheStoreAfterAFastClaimIsReplacedAfterTheStepTimeout`).
 The figures below precede it.
 
-**Still open.** With the fix, the tester's script measured stalls of 8 to 10 s in the two runs whose slowest write took under 4.1 s, and 15 to over 30 s in the two whose slowest took 6.6 and 11.4 s.
+**What that left.** With the fix, the tester's script measured stalls of 8 to 10 s in the two runs whose slowest write took under 4.1 s, and 15 to over 30 s in the two whose slowest took 6.6 and 11.4 s.
 The etcd client cancels every request after 3 s. A longer timeout there would delay the detection of an outage in every component, so it was not changed.
 A timeout of the activation that grows with the claim's duration was tried, and failed because a fast claim often precedes a slow activation.
 
-**Tests.** `SlowMetadataTest`: transactions of 2.5 s pass only with the fix, and those of 7 s are expected to fail. The restart of all keepers has no test.
+**Second fix.** The etcd client's timeout is twice the longest latency of the last 30 s, from 3 to 20 s. It keeps one request open after its timeout, because only a
+reply tells a slow etcd from one that is down, so an outage is still reported after 3 s. The claim waits for the client, and later steps get three times the claim's duration.
 
-**With the condition**, on real processes behind a proxy that delayed every reply of etcd, a killed leader stopped appends for about two delays. No acknowledged event was lost.
+**Still open.** A fast claim that a slow activation follows is abandoned after 2 s.
+
+**Tests.** `SlowMetadataTest` with transactions of 2.5 and 7 s, and `GatewayLoadTest.RequestsSucceedWhileEveryReplyTakesSevenSeconds`. The restart of all keepers has no test.
+
+**Before the second fix**, on real processes behind a proxy that delayed every reply of etcd, a killed leader stopped appends for about two delays. No acknowledged event was lost.
 
 | Delay | Stall |
 |---|---|

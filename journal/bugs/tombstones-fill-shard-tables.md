@@ -8,6 +8,7 @@ and further reshards and `chronicle delete` then timed out too.
 
 **Cause.** An ended shard stays in its partition's table for an hour. A chronicle's share of the tables counts only its live stories, and does not limit reshards.
 
-**Still open.** Leaders would have to count each chronicle's part of the table, and refuse its new shards above its share.
+**Fix.** A leader counts each chronicle's ended shards, and refuses its creations and the start of its handoffs above its share of the table. The successor of a handoff
+is not refused, because its source has already stopped. Live shards do not count, since the coordinators' quota bounds them and refuses before a story has a record. `status` reports full tables.
 
-**Test.** `KeeperTombstoneTest.KnownIssueTombstonesOfOneChronicleFillTheShardTable` is expected to fail.
+**Test.** `KeeperTombstoneTest.EndedShardsOfOneChronicleLeaveRoomForOthers`.

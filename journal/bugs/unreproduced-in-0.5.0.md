@@ -4,5 +4,4 @@ The authors and a reviewer of the redesigns found these by reading their code. N
 
 | Case | Cause | Lead |
 |---|---|---|
-| No expiry behind a slow etcd | A step of the running time counts only within 5 s of the previous one, and `set-retention` is conditional on a key that changes every second | Scale both with etcd's latency |
-| A slow bucket is unhealthy | The probe must finish within the status request | Accept a probe that began after the request, at the next status |
+| `set-retention` fails far from etcd | It is conditional on a key that a nearer coordinator changes every second | Forward it to the writer of the running time |

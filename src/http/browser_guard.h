@@ -1,4 +1,4 @@
-// Keeps web pages of other sites from using the API through a user's browser. Every failure is kPermissionDenied.
+// Keeps web pages of other sites from using the API through a user's browser. A refused request is kPermissionDenied.
 #pragma once
 
 #include <string>
@@ -8,6 +8,9 @@
 #include "storylog/result.h"
 
 namespace storylog::http {
+
+// Returns kInvalidArgument unless `entry` is NAME or *.DOMAIN, with an optional port, which check_host ignores.
+Result<void> validate_allowed_host(const std::string& entry);
 
 // Accepts a Host header that is an IP address, "localhost" or one of `allowed_hosts`. Any other name may be a site's
 // own name that was rebound to this node's address.

@@ -52,7 +52,24 @@ class HttpService::Implementation {
     return {};
   }
 
+  void drain_requests(Duration timeout, Task on_drained) {
+    runtime_.post_from_any_thread([this, timeout, on_drained = std::move(on_drained)] {
+      listener_.reset();
+      close_finished_connections(runtime_.get_monotonic_time() + timeout, on_drained);
+    });
+  }
+
  private:
+  void close_finished_connections(MonotonicTime deadline, const Task& on_drained) {
+    constexpr Duration kPollInterval = 10ms;
+    std::erase_if(connections_, [](std::optional<http::ServerConnection>& connection) {
+      connection.value().get_response().disable_keep_alive();
+      return connection.value().is_idle() || connection.value().get_response().is_endless();
+    });
+    if (connections_.empty() || runtime_.get_monotonic_time() >= deadline) return on_drained();
+    drain_timer_->start(kPollInterval, [=, this] { close_finished_connections(deadline, on_drained); });
+  }
+
   void close_oldest_idle_connection() {
     // The request of one of the newest connections may be on its way.
     const size_t new_connection_count = std::min(kMaxRefusedConnectionCount, (connections_.size() + 1) / 2);
@@ -98,6 +115,7 @@ class HttpService::Implementation {
   http::UploadBudget upload_budget_;
   std::list<std::optional<http::ServerConnection>> connections_;
   std::unique_ptr<Listener> listener_;
+  const std::unique_ptr<Timer> drain_timer_ = runtime_.create_timer();
   std::unique_ptr<WorkerPool> thread_;  // Last, so that the loop has ended before the other members are destroyed.
 };
 
@@ -107,5 +125,9 @@ HttpService::HttpService(HttpOptions options, const NodeAccess& node)
 HttpService::~HttpService() = default;
 
 Result<void> HttpService::start_serving(Runtime& node_runtime) { return implementation_->start_serving(node_runtime); }
+
+void HttpService::drain_requests(Duration timeout, Task on_drained) {
+  implementation_->drain_requests(timeout, std::move(on_drained));
+}
 
 }  // namespace storylog

@@ -26,6 +26,10 @@ class HttpService {
   // Listens on options.listen_address, and starts the thread. `node_runtime` must outlive the service.
   Result<void> start_serving(Runtime& node_runtime);
 
+  // Accepts no further connection or request, and ends the follows. Calls `on_drained` on the service's thread once the
+  // other requests have finished, or after `timeout`. Thread-safe.
+  void drain_requests(Duration timeout, Task on_drained);
+
  private:
   class Implementation;
 

@@ -24,8 +24,7 @@ RouteResult check_readiness(RpcClient& node_client, const Address& node_address,
   const auto on_reply = call.scope.bind([&response = call.response](const auto& reply) {
     reply ? send_success(response) : send_node_error(response, reply.error());
   });
-  // A coordinator serves clients only once it has also loaded its caches.
-  role == NodeRole::kCoordinator ? node_client.call(node_address, ListMergersRequest{}, kNodeTimeout, on_reply)
+  role == NodeRole::kCoordinator ? node_client.call(node_address, CheckConnectivityRequest{}, kNodeTimeout, on_reply)
                                  : node_client.call(node_address, CheckReadinessRequest{}, kNodeTimeout, on_reply);
   return nullptr;
 }

@@ -8,9 +8,12 @@ namespace {
 
 // The next batch is read only once the client has received all but this much of the previous ones.
 constexpr size_t kMaxQueuedBytes = 64 * kKiB;
+// Below the idle timeouts of proxies, and above the default timeout, whose error thus still has its own status.
+constexpr Duration kHeartbeatInterval = 15s;
 
 struct JsonLinesFormat {
   static constexpr std::string_view kContentType = kJsonLinesType;
+  static constexpr bool kIsEndless = false;
 
   static void append_event(std::string& output, const Event& event, Timestamp /*deleted_through*/) {
     append_event_json(output, event);
@@ -24,6 +27,7 @@ struct JsonLinesFormat {
 
 struct EventStreamFormat {
   static constexpr std::string_view kContentType = "text/event-stream";
+  static constexpr bool kIsEndless = true;
 
   static void append_event(std::string& output, const Event& event, Timestamp deleted_through) {
     output.append("id: ").append(make_cursor(event, deleted_through)).append("\ndata: ");
@@ -39,7 +43,7 @@ struct EventStreamFormat {
   }
 };
 
-// The response starts with the first batch, so that an earlier error has its own status.
+// The response starts with the first batch or heartbeat, so that an earlier error has its own status.
 template <typename Format>
 class ReadHandler final : public RequestHandler {
  public:
@@ -51,7 +55,8 @@ class ReadHandler final : public RequestHandler {
                     [source = call.source, options = std::move(options)](Session& session) {
                       return std::make_unique<RangeReader>(session, std::vector{source}, options);
                     },
-                    format_batch} {}
+                    format_batch},
+        heartbeat_timer_(call.get_session().get_runtime().create_timer()) {}
   ReadHandler(const ReadHandler&) = delete;
   ReadHandler& operator=(const ReadHandler&) = delete;
   ~ReadHandler() override {
@@ -59,6 +64,10 @@ class ReadHandler final : public RequestHandler {
   }
 
   void finish_body() override {
+    if (Format::kIsEndless) {
+      response_.mark_endless();
+      schedule_heartbeat();
+    }
     read_id_ = thread_.start_read(std::move(definition_), [this](Result<ReadThread::Chunk> chunk) {
       chunk ? send_chunk(std::move(*chunk)) : send_error(chunk.error());
     });
@@ -76,16 +85,29 @@ class ReadHandler final : public RequestHandler {
     return output;
   }
 
+  void schedule_heartbeat() {
+    heartbeat_timer_->start(kHeartbeatInterval, [this] {
+      if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
+      if (response_.get_queued_bytes() == 0) response_.write_chunk(": heartbeat\n\n");
+      schedule_heartbeat();
+    });
+  }
+
   void send_chunk(ReadThread::Chunk chunk) {
+    if (Format::kIsEndless) schedule_heartbeat();
     if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
     const bool is_drained = response_.get_queued_bytes() <= kMaxQueuedBytes;
     response_.write_chunk(std::move(chunk.text));
-    if (chunk.is_last) return response_.finish_stream();
+    if (chunk.is_last) {
+      heartbeat_timer_->cancel();
+      return response_.finish_stream();
+    }
     if (is_drained) return thread_.request_chunk(read_id_);
     response_.wait_for_drain(kMaxQueuedBytes, [this] { thread_.request_chunk(read_id_); });
   }
 
   void send_error(const Error& error) {
+    heartbeat_timer_->cancel();
     if (!response_.has_started()) return response_.send_error(error);
     response_.write_chunk(Format::format_error(error));
     response_.abort_stream();
@@ -94,6 +116,7 @@ class ReadHandler final : public RequestHandler {
   ResponseWriter& response_;
   ReadThread& thread_;
   ReadThread::ReadDefinition definition_;
+  const std::unique_ptr<Timer> heartbeat_timer_;
   uint64_t read_id_ = 0;
 };
 

@@ -41,7 +41,8 @@ struct Merger::Components {
                         .upload_copy_count = local_files.get_upload_copies().size(),
                         .lost_archive_ranges = archive_scrubber.list_lost_ranges(),
                         .write_delay = local_files.get_write_delay(),
-                        .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored()};
+                        .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored(),
+                        .extra_health_timeout = archive_health.get_extra_timeout()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }

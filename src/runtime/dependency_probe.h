@@ -18,12 +18,14 @@ class DependencyProbe {
   using Attempt = std::function<void(Callback<void>)>;
 
   // `name` is the service's name in the log.
-  DependencyProbe(Runtime& runtime, std::string name, Attempt attempt);
+  DependencyProbe(Runtime& runtime, std::string name, Attempt attempt, Duration max_extra_timeout = {});
 
-  // Succeeds only if an attempt that began after this call has succeeded. Yields an error if that takes longer than a
-  // status request can wait. May call `callback` inline.
+  // Succeeds only if an attempt that began after this call has succeeded. Yields an error if an attempt takes longer
+  // than 600 ms plus get_extra_timeout. May call `callback` inline.
   void check_dependency(Callback<void> callback);
   const Result<void>& get_last_result() const { return last_result_; }
+  // Follows the duration of the last successful attempt, so that a service that is slow but works passes.
+  Duration get_extra_timeout() const { return extra_timeout_; }
 
  private:
   enum class State { kIdle, kRunning, kOverdue };
@@ -35,6 +37,10 @@ class DependencyProbe {
 
   const std::string name_;
   const Attempt attempt_;
+  Runtime& runtime_;
+  const Duration max_extra_timeout_;
+  Duration extra_timeout_{};
+  MonotonicTime start_time_;  // Of the last attempt.
   State state_ = State::kIdle;
   Result<void> last_result_;
   std::vector<Callback<void>> current_callbacks_;  // Older than the running attempt.

@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include <atomic>
 #include <csignal>
 #include <set>
 
@@ -19,6 +20,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kShutdownTimeout = 8s;
+constexpr Duration kHttpDrainTimeout = 6s;
 constexpr Duration kKeeperPollInterval = 300us;
 
 // Keepers and mergers are many, and neither appends nor failovers depend on their watches.
@@ -66,11 +68,16 @@ Error make_shutdown_timeout_error() {
   std::_Exit(EXIT_FAILURE);
 }
 
-void start_shutdown(LinuxRuntime& runtime, Node& node, Timer& shutdown_timer) {
+void start_shutdown(LinuxRuntime& runtime, Node& node, HttpService* http_service, Timer& shutdown_timer) {
   if (shutdown_timer.is_pending()) runtime.terminate_process(make_second_signal_error());
   STORYLOG_LOG(kInfo, "stopping");
   shutdown_timer.start(kShutdownTimeout, [&runtime] { runtime.terminate_process(make_shutdown_timeout_error()); });
-  node.prepare_shutdown([&runtime] { runtime.stop(); });
+  // The role serves the running HTTP requests until the loop stops.
+  const Task finish_part = [&runtime, pending_count = std::make_shared<std::atomic<int>>(http_service ? 2 : 1)] {
+    if (--*pending_count == 0) runtime.stop();
+  };
+  if (http_service != nullptr) http_service->drain_requests(kHttpDrainTimeout, finish_part);
+  node.prepare_shutdown(finish_part);
 }
 
 // Returns whether the node must start again.
@@ -118,7 +125,7 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
   std::chrono::steady_clock::time_point shutdown_deadline;
   runtime.handle_termination_signals([&] {
     shutdown_deadline = std::chrono::steady_clock::now() + kShutdownTimeout;
-    start_shutdown(runtime, node, *shutdown_timer);
+    start_shutdown(runtime, node, http_service->get(), *shutdown_timer);
   });
   runtime.run();
   if (!shutdown_timer->is_pending()) return should_restart;

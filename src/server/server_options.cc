@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "http/browser_guard.h"
 #include "runtime/linux/socket_address.h"
 #include "server/configuration.h"
 #include "storage/object_store/s3_endpoint.h"
@@ -88,6 +89,9 @@ Result<void> validate_options(const ServerOptions& options) {
   }
   for (const Address& endpoint : options.etcd.endpoints) {
     if (auto result = validate_address("etcd.endpoints", endpoint); !result) return result;
+  }
+  for (const std::string& entry : options.http.allowed_hosts) {
+    if (auto result = http::validate_allowed_host(entry); !result) return result;
   }
   if (auto result = validate_address("node.listen_address", options.node.listen_address); !result) return result;
   if (options.node.advertise_address.empty()) return {};

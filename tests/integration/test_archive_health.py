@@ -98,10 +98,11 @@ def test_first_status_reports_a_kind_of_request_that_fails(proxy, proxy_settings
     wait_for_health(cluster)
 
 
-def test_archive_that_takes_330_ms_per_request_is_healthy(proxy, proxy_settings, start_cluster):
+@pytest.mark.parametrize("latency_seconds", [0.33, 1.2])
+def test_slow_archive_is_healthy(proxy, proxy_settings, start_cluster, latency_seconds):
     cluster = start_cluster(settings=proxy_settings)
     wait_for_health(cluster)
-    proxy.latency_seconds = 0.33
+    proxy.latency_seconds = latency_seconds
     wait_for_health(cluster)
 
 

@@ -9,11 +9,20 @@ namespace {
 // Below the timeout of a client's first attempt.
 constexpr Duration kProbeTimeout = 800ms;
 
+// A check may wait for the rest of one attempt on the archive, and then for its own.
+Duration compute_timeout(const ClusterView& view) {
+  Duration extra_timeout{};
+  for (const auto& [name, node] : view.nodes) {
+    if (node.status.is_live) extra_timeout = std::max(extra_timeout, node.merger_status.extra_health_timeout);
+  }
+  return kProbeTimeout + 2 * extra_timeout;
+}
+
 class ClusterProbe {
  public:
   ClusterProbe(client::TaskId id, CoordinatorContext& context, std::function<void(ProbeResult)> callback)
       : id_(id), context_(context), callback_(std::move(callback)), timer_(context.node.runtime.create_timer()) {
-    timer_->start(kProbeTimeout, [this] { finish_probe(); });
+    timer_->start(timeout_, [this] { finish_probe(); });
     list_keys(kNodePrefix, node_listing_);
     list_keys(kPartitionPrefix, partition_listing_);
     for (const auto& [name, node] : context_.cluster.get_view().nodes) {
@@ -21,6 +30,7 @@ class ClusterProbe {
       const NodeRecord& record = node.status.node;
       NodeReport& report = reports_[record.incarnation];
       report.address = record.address;
+      report.health = make_error(ErrorCode::kUnavailable, "no reply within {}", timeout_);
       if (record.role == NodeRole::kKeeper) {
         request_role_report<GetKeeperLoadRequest>(report, report.load);
       } else if (record.role == NodeRole::kMerger) {
@@ -36,7 +46,7 @@ class ClusterProbe {
     Address address;
     KeeperLoad load;
     MergerStatus merger_status;
-    Result<HealthReport> health = make_error(ErrorCode::kUnavailable, "no reply within {}", kProbeTimeout);
+    Result<HealthReport> health = Error{};
   };
 
   // The probe finishes early once every callback that this has returned has run.
@@ -72,7 +82,7 @@ class ClusterProbe {
 
   void request_health(NodeReport& report) {
     const auto on_reply = [&report](Result<HealthReport> health) { report.health = std::move(health); };
-    context_.session.get_rpc_client().call(report.address, CheckHealthRequest{}, kProbeTimeout,
+    context_.session.get_rpc_client().call(report.address, CheckHealthRequest{}, timeout_,
                                            track_request<HealthReport>(on_reply));
   }
 
@@ -110,6 +120,7 @@ class ClusterProbe {
 
   const client::TaskId id_;
   CoordinatorContext& context_;
+  const Duration timeout_ = compute_timeout(context_.cluster.get_view());
   const std::function<void(ProbeResult)> callback_;
   const std::unique_ptr<Timer> timer_;
   size_t pending_count_ = 0;

@@ -14,7 +14,7 @@ struct ProbeResult {
 };
 
 // Lists the node and partition records in etcd, and asks every live node for its report and its health checks.
-// Calls `callback` within a second.
+// Calls `callback` within a second, unless the archive is slow.
 //
 // Invariant: if the result has no problem, then the records in its view are at least as new as etcd's were at the
 // call, and every live node in it has answered a request that was sent after the call, as its registered incarnation.

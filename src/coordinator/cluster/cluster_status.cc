@@ -103,6 +103,12 @@ ClusterStatus compute_cluster_status(const ClusterView& view) {
   for (const auto& [id, partition] : view.partitions) check_partition(view, partition, status);
   std::ranges::copy(list_machine_problems(view), std::back_inserter(status.problems));
   check_merged_tier(view, status);
+  const auto is_table_full = [&](const auto& entry) {
+    const PartitionLoad* load = view.find_leader_load(entry.second);
+    return load != nullptr && load->is_table_nearly_full;
+  };
+  if (!view.partitions.empty() && std::ranges::all_of(view.partitions, is_table_full))
+    status.problems.emplace_back("no story can be created, because the shard tables are full; add keepers");
   return status;
 }
 

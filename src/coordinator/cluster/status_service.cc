@@ -7,6 +7,7 @@
 #include "coordinator/stories/story_record.h"
 #include "runtime/concurrent_loop.h"
 #include "schema/admin_messages.h"
+#include "schema/readiness_messages.h"
 
 namespace storylog {
 namespace {
@@ -36,6 +37,25 @@ void add_watermarks(CoordinatorContext& context, const std::vector<Address>& mer
                       [result, callback] { callback(*result); });
 }
 
+// If the keepers themselves are down, no coordinator serves clients better, and a starting cluster needs this one.
+Result<void> check_connectivity(const CoordinatorContext& context) {
+  constexpr Duration kMinAbsence = 6s;
+  constexpr Duration kMaxRunningTimeAge = 3s;  // Another coordinator advances it while most partitions commit.
+  size_t keeper_count = 0;
+  size_t absent_count = 0;
+  for (const auto& [name, node] : context.cluster.get_view().nodes) {
+    if (node.status.node.role != NodeRole::kKeeper) continue;
+    ++keeper_count;
+    if (node.status.absent_for >= kMinAbsence) ++absent_count;
+  }
+  const bool are_keepers_down =
+      context.confirmer.is_confirmed() &&
+      context.node.clock.get_time() - context.confirmer.get_running_time().end > kMaxRunningTimeAge;
+  if (2 * absent_count <= keeper_count || are_keepers_down) return {};
+  return make_error(ErrorCode::kUnavailable, "{} is cut off: it does not reach {} of the {} keepers",
+                    context.node.self.name, absent_count, keeper_count);
+}
+
 }  // namespace
 
 StatusService::StatusService(CoordinatorContext& context, const BalancerElection& election)
@@ -44,6 +64,11 @@ StatusService::StatusService(CoordinatorContext& context, const BalancerElection
       [this](GetClusterStatusRequest, const Responder<ClusterStatus>& responder) {
         waiting_responders_.push_back(responder);
         if (!pause_timer_->is_pending()) start_probe();
+      });
+  context.node.server.register_handler<CheckConnectivityRequest>(
+      [this](CheckConnectivityRequest, const Responder<EmptyReply>& responder) {
+        const Result<void> connected = check_connectivity(context_);
+        connected ? responder.send_reply({}) : responder.send_error(connected.error());
       });
 }
 

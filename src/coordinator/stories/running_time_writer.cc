@@ -10,10 +10,11 @@ namespace storylog {
 namespace {
 
 constexpr Duration kWriteInterval = 900ms;
-// A longer step may contain a pause of all nodes.
-constexpr Duration kMaxRunDuration = 5s;
+// A longer interval between two calls of advance_running_time may contain a pause of all nodes.
+constexpr Duration kMaxCallInterval = 5s;
 // The balancer may reach only the metadata store. A writer that is merely slow keeps its role.
-constexpr Duration kTakeoverDelay = kMaxRunDuration + 1s;
+constexpr Duration kMinTakeoverDelay = kMaxCallInterval + 1s;
+constexpr Duration kMaxTakeoverDelay = 1min;
 constexpr Duration kMaxCommitLag = 1s;
 
 }  // namespace
@@ -21,12 +22,13 @@ constexpr Duration kMaxCommitLag = 1s;
 void RunningTimeWriter::take_over() { role_ = Role::kTakingOver; }
 
 void RunningTimeWriter::advance_running_time() {
+  const MonotonicTime now = context_.node.runtime.get_monotonic_time();
+  if (now - std::exchange(last_call_time_, now) > kMaxCallInterval) last_sample_.reset();
   if (!is_cluster_running()) {
     last_sample_.reset();
     stall_start_.reset();
     return;
   }
-  const MonotonicTime now = context_.node.runtime.get_monotonic_time();
   if (role_ == Role::kStandby && has_stalled(now)) {
     STORYLOG_COVER("coordinator.running_time_taken_over");
     take_over();
@@ -49,14 +51,16 @@ bool RunningTimeWriter::is_cluster_running() const {
 
 bool RunningTimeWriter::has_stalled(MonotonicTime now) {
   const Timestamp end = context_.confirmer.get_running_time().end;
+  if (stall_start_ && stall_start_->cluster_time != end) last_step_duration_ = end - stall_start_->cluster_time;
   if (!stall_start_ || stall_start_->cluster_time != end || !context_.confirmer.is_confirmed())
     stall_start_ = {end, now};
-  return now - stall_start_->monotonic_time >= kTakeoverDelay;
+  return now - stall_start_->monotonic_time >=
+         std::clamp(3 * last_step_duration_, kMinTakeoverDelay, kMaxTakeoverDelay);
 }
 
 bool RunningTimeWriter::is_measured(const Sample& first, const Sample& second) {
   const Duration elapsed = second.monotonic_time - first.monotonic_time;
-  return elapsed <= kMaxRunDuration && second.cluster_time - first.cluster_time <= elapsed + elapsed / 100;
+  return second.cluster_time - first.cluster_time <= elapsed + elapsed / 100;
 }
 
 void RunningTimeWriter::commit_step(const Sample& sample) {

@@ -38,7 +38,7 @@ class RunningTimeWriter {
     MonotonicTime monotonic_time;
   };
 
-  // Returns whether the time between two samples contains neither a long pause nor a jump of the cluster time.
+  // Returns whether the time between two samples contains no jump of the cluster time.
   static bool is_measured(const Sample& first, const Sample& second);
   bool is_cluster_running() const;
   bool has_stalled(MonotonicTime now);
@@ -49,7 +49,9 @@ class RunningTimeWriter {
   Role role_ = Role::kStandby;
   Phase phase_ = Phase::kIdle;
   StoredRecord<RunningTime> stored_;
-  std::optional<Sample> last_sample_;  // Of the last attempt. Absent if the cluster has stopped running since.
+  std::optional<Sample> last_sample_;  // Of the last attempt. Absent if the cluster has stopped or paused since.
+  MonotonicTime last_call_time_;
+  Duration last_step_duration_{};  // Of the applied running time, as a standby has observed it.
   // The end of the applied running time, and since when it has stood still there although the cluster ran.
   std::optional<Sample> stall_start_;
   CallbackScope scope_;

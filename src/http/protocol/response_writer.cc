@@ -21,7 +21,7 @@ ResponseWriter::ResponseWriter(Runtime& runtime, Connection& connection, Duratio
       drain_timer_(runtime.create_timer()) {}
 
 void ResponseWriter::start_request(const Request& request) {
-  has_started_ = false;
+  has_started_ = is_endless_ = false;
   is_request_complete_ = request.body_size_bytes == 0;
   keeps_alive_ = request.keeps_alive;
   uses_chunks_ = request.is_version_1_1;

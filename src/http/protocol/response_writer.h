@@ -32,6 +32,10 @@ class ResponseWriter {
   bool resets_on_close() const { return resets_on_close_; }
   void disable_keep_alive() { keeps_alive_ = false; }
 
+  // A shutdown does not wait for a response that never ends by itself.
+  void mark_endless() { is_endless_ = true; }
+  bool is_endless() const { return is_endless_; }
+
   bool has_started() const { return has_started_; }
   // `value` must not contain a line break. Requires !has_started().
   void add_header(std::string_view name, std::string_view value);
@@ -74,6 +78,7 @@ class ResponseWriter {
   bool uses_chunks_ = false;
   bool resets_on_close_ = false;
   bool omits_body_ = false;
+  bool is_endless_ = false;
 };
 
 // Processes one request that is not answered at once. It is destroyed after its response ends or its connection

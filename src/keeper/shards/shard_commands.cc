@@ -3,6 +3,7 @@
 #include <set>
 
 #include "core/coverage.h"
+#include "core/names.h"
 #include "keeper/rejections.h"
 #include "keeper/shards/shard_restoration.h"
 #include "keeper/shards/window_widening.h"
@@ -140,6 +141,17 @@ std::optional<Rejection> ShardCommands::check_table_space() const {
                                  1s);
 }
 
+// The successor of a handoff is not checked, because its source has already stopped accepting events.
+std::optional<Rejection> ShardCommands::check_table_share(const StoryDescriptor& story) const {
+  const std::string_view chronicle = get_chronicle_name(story.path);
+  if (!proposer_.has_excess_ended_shards(chronicle)) return std::nullopt;
+  return make_overload_rejection(
+      fmt::format("the deleted and resharded stories of chronicle {:?} fill its share of the shard table of "
+                  "partition={}; each frees its part after {}",
+                  chronicle, partition_.id, partition_.keeper.options.tombstone_retention),
+      1s);
+}
+
 std::optional<Rejection> ShardCommands::check_new_shard(Timestamp deadline) const {
   // A request that outlived the shard's tombstone would open the shard a second time, without its events.
   deadline -= std::max<Duration>(kShardOpenTimeout - partition_.keeper.options.tombstone_retention / 2, 0s);
@@ -152,6 +164,7 @@ Result<ControlReply> ShardCommands::execute_request(const CreateShardRequest& re
   if (auto valid = validate_new_shard(request.story, request.shard); !valid) return valid.error();
   if (proposer_.find_shard(request.shard.id) != nullptr) return ControlReply();
   if (auto rejection = check_new_shard(request.deadline)) return ControlReply{std::move(rejection)};
+  if (auto rejection = check_table_share(request.story)) return ControlReply{std::move(rejection)};
   proposer_.update_shard({.story = request.story,
                           .shard = request.shard,
                           .state = ShardState::kOpen,
@@ -171,6 +184,7 @@ std::optional<Rejection> ShardCommands::check_source(const ShardRecord& source,
   }
   const StoredShard* committed_shard = partition_.state.find_shard(source.shard.id);
   if (committed_shard == nullptr || !committed_shard->record.is_open()) return make_not_open_rejection(source.shard.id);
+  if (auto rejection = check_table_share(source.story)) return rejection;
   return check_table_space();
 }
 

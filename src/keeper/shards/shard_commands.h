@@ -34,6 +34,7 @@ class ShardCommands {
   // Rejects a change of the shard table while it may lack shards.
   std::optional<Rejection> check_repaired() const;
   std::optional<Rejection> check_table_space() const;
+  std::optional<Rejection> check_table_share(const StoryDescriptor& story) const;
   std::optional<Rejection> check_open(ShardId shard) const;
   std::optional<Rejection> check_new_shard(Timestamp deadline) const;
   // Returns nullopt if `source` can be given `successors`, or already has them.

@@ -2,6 +2,8 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "core/names.h"
+#include "core/resource_share.h"
 
 namespace storylog::keeper {
 namespace {
@@ -31,7 +33,7 @@ Proposer::Proposer(ReplicatedLog& log, const PartitionState& state, const Keeper
   shards_.reserve(state.get_shards().size());
   for (const auto& [shard_id, shard] : state.get_shards()) {
     shards_.emplace(shard_id, shard.record);
-    table_bytes_ += estimate_section_bytes(shard.record);
+    add_table_bytes(shard.record, 1);
   }
 }
 
@@ -48,7 +50,8 @@ void Proposer::update_shard(ShardRecord record) {
   add_shard_section(record);
   stored->second.check_transition(record);
   STORYLOG_CHECK(record.trimmed_through >= stored->second.trimmed_through, "shard={}", record.shard.id);
-  table_bytes_ += estimate_section_bytes(record) - (is_new ? 0 : estimate_section_bytes(stored->second));
+  add_table_bytes(record, 1);
+  if (!is_new) add_table_bytes(stored->second, -1);
   stored->second = std::move(record);
 }
 
@@ -58,6 +61,20 @@ void Proposer::initialize_min_retention(ShardId shard, Duration min_retention) {
   record.min_retention = min_retention;
   update_shard(std::move(record));
   request_entry();
+}
+
+void Proposer::add_table_bytes(const ShardRecord& record, int sign) {
+  const size_t size_bytes = sign * estimate_section_bytes(record);
+  table_bytes_ += size_bytes;
+  if (record.state != ShardState::kEnded) return;
+  const auto entry = ended_bytes_.try_emplace(std::string(get_chronicle_name(record.story.path))).first;
+  if ((entry->second += size_bytes) == 0) ended_bytes_.erase(entry);
+}
+
+bool Proposer::has_excess_ended_shards(std::string_view chronicle) const {
+  const auto entry = ended_bytes_.find(chronicle);
+  return entry != ended_bytes_.end() &&
+         exceeds_chronicle_share(entry->second, compute_free_amount(kNearlyFullTableBytes, table_bytes_));
 }
 
 bool Proposer::can_add_shard() const { return table_bytes_ < kMaxTableBytes; }
@@ -181,7 +198,7 @@ void Proposer::remove_expired_shards(Timestamp now) {
       return false;
     }
     STORYLOG_COVER("keeper.tombstone_removed");
-    table_bytes_ -= estimate_section_bytes(record);
+    add_table_bytes(record, -1);
     builder_.add_section({SectionType::kShardRemoval, record.shard.id});
     return true;
   });

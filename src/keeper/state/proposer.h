@@ -36,6 +36,8 @@ class Proposer {
   void initialize_min_retention(ShardId shard, Duration min_retention);
   // Returns false if another shard could make the snapshot exceed the size limit of an entry.
   bool can_add_shard() const;
+  // Returns whether the ended shards of `chronicle` exceed its share of the table. A quota bounds only its live ones.
+  bool has_excess_ended_shards(std::string_view chronicle) const;
   // The remaining space is for the shards that coordinators place before they learn of this, and for handoffs.
   bool is_table_nearly_full() const;
   // Returns how many more shards of the present mean size would make it so.
@@ -121,6 +123,7 @@ class Proposer {
   bool is_snapshot_due(Timestamp now) const;
   void log_snapshot();
   void release_refused_events();
+  void add_table_bytes(const ShardRecord& record, int sign);
   void remove_expired_shards(Timestamp now);
   void add_shard_section(const ShardRecord& record);
   void add_lease_clock_section();
@@ -129,7 +132,8 @@ class Proposer {
   const PartitionState& state_;
   const KeeperOptions& options_;
   std::unordered_map<ShardId, ShardRecord> shards_;
-  size_t table_bytes_ = 0;  // An upper bound on the size of a snapshot.
+  size_t table_bytes_ = 0;                                  // An upper bound on the size of a snapshot.
+  std::map<std::string, size_t, std::less<>> ended_bytes_;  // The part of it for ended shards, by chronicle.
   boost::unordered_flat_set<std::pair<ShardId, uint64_t>> logged_dictionaries_;  // Since the last snapshot.
   EntryBuilder builder_;
   Timestamp first_stamp_;  // Of the records that add_events has not received yet.

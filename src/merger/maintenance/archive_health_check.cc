@@ -6,11 +6,13 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxThreadCount = 64;
+constexpr Duration kMaxExtraTimeout = 3s;  // A status request must still end within the default timeout.
 
 }  // namespace
 
 ArchiveHealthCheck::ArchiveHealthCheck(Tiers& tiers)
-    : tiers_(tiers), probe_(tiers.runtime, "the archive", std::bind_front(&ArchiveHealthCheck::run_probes, this)) {
+    : tiers_(tiers),
+      probe_(tiers.runtime, "the archive", std::bind_front(&ArchiveHealthCheck::run_probes, this), kMaxExtraTimeout) {
   // The probe and the wait for a file's other holder can each take most of the coordinator's timeout.
   tiers.health->add_concurrent_check([this](const HealthChecks::ProblemsCallback& callback) {
     probe_.check_dependency([this, callback](const Result<void>& /*result*/) {

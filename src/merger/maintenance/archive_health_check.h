@@ -16,6 +16,7 @@ class ArchiveHealthCheck {
 
   // Returns the problem that is known without a new request.
   std::optional<Error> find_problem() const;
+  Duration get_extra_timeout() const { return probe_.get_extra_timeout(); }
 
  private:
   void run_probes(const Callback<void>& callback);

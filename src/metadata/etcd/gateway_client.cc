@@ -8,7 +8,11 @@
 namespace storylog::etcd {
 namespace {
 
-constexpr Duration kRequestTimeout = 3s;
+// A request times out after twice the longest recent latency, within these limits. So an outage is reported quickly,
+// and an etcd that is slow but works is still used.
+constexpr Duration kMinRequestTimeout = 3s;
+constexpr Duration kMaxRequestTimeout = 20s;
+constexpr Duration kLatencyLifetime = 30s;
 // etcd drops a proposal that it forwarded to a failed leader, and reports that only after several seconds.
 constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
 // A hedged attempt costs etcd a TLS handshake, so unlimited hedging would keep a slow etcd overloaded indefinitely.
@@ -66,6 +70,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   void send_attempt(const NodeEndpoint& member) override {
     last_member = member.address;
+    attempt_start_times.push_back(client.runtime_.get_monotonic_time());
     attempts.push_back(client.acquire_connection(member.address));
     attempts.back()->post_request(
         target, client.token_, body,
@@ -83,6 +88,8 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
     Result<json::object, GatewayError> reply =
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
+    if (reply && !is_authentication()) client.record_latency(attempt_start_times[attempt_index]);
+    if (!callback) return client.expired_request_.clear();
     if (reply) {
       client.observe_term(*reply);
       client.reply_times_[member] = client.runtime_.get_monotonic_time();
@@ -116,6 +123,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   void handle_call_failure(const Error& error) override {
     if (client.runtime_.get_monotonic_time() - client.last_success_time_ >= kMaxTokenSilence) client.token_.clear();
     const auto pending_attempt = std::ranges::find_if(attempts, [](const auto& attempt) { return attempt != nullptr; });
+    has_timed_out = pending_attempt != attempts.end() && !is_authentication();
     if (pending_attempt != attempts.end())
       client.address_selector_.report_timeout((*pending_attempt)->get_generation());
     const std::string connect_delay =
@@ -126,8 +134,14 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   void finish_request(Result<json::object> result) {
     GatewayClient& owner = client;
-    const Callback<json::object> on_result = std::move(callback);
-    owner.active_requests_.remove_if([this](const Request& request) { return &request == this; });
+    const Callback<json::object> on_result = std::exchange(callback, nullptr);
+    const auto position =
+        std::ranges::find(owner.active_requests_, this, [](const Request& request) { return &request; });
+    if (has_timed_out && owner.expired_request_.empty()) {
+      owner.expired_request_.splice(owner.expired_request_.end(), owner.active_requests_, position);
+    } else {
+      owner.active_requests_.erase(position);
+    }
     owner.start_queued_requests();
     on_result(std::move(result));
   }
@@ -136,11 +150,13 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   std::string_view target;
   SharedBytes body;
   Callback<json::object> callback;
-  Duration timeout = is_authentication() ? kAuthenticationTimeout : kRequestTimeout;
+  Duration timeout = is_authentication() ? kAuthenticationTimeout : client.get_request_timeout();
   MonotonicTime deadline = client.runtime_.get_monotonic_time() + timeout;
   Address first_member;                                   // Empty to start with the preferred one.
   std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
-  Address last_member;                                    // Of the newest attempt.
+  std::vector<MonotonicTime> attempt_start_times;
+  bool has_timed_out = false;
+  Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
   RetriedCall call{client.runtime_, *this, &client.health_};
 };
@@ -154,6 +170,9 @@ GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions opt
                         [this] {
                           recent_hedge_count_ -= std::min(recent_hedge_count_, kHedgesPerCheck);
                           prepare_idle_connections();
+                          expired_request_.remove_if([this](const Request& request) {
+                            return runtime_.get_monotonic_time() >= request.deadline + kMaxRequestTimeout / 2;
+                          });
                         }),
       probe_timer_(runtime, kMemberProbeInterval, [this] { probe_assigned_member(); }) {
   for (const Address& address : options_.endpoints) members_.push_back({address, address});
@@ -173,6 +192,18 @@ void GatewayClient::send_request(std::string_view target, SharedBytes body, Call
   }
   queued_requests_.emplace_back(*this, target, std::move(body), std::move(callback));
   start_queued_requests();
+}
+
+Duration GatewayClient::get_request_timeout() const {
+  const bool is_recent = runtime_.get_monotonic_time() < latency_time_ + kLatencyLifetime;
+  return std::clamp(is_recent ? 2 * longest_latency_ : 0s, kMinRequestTimeout, kMaxRequestTimeout);
+}
+
+void GatewayClient::record_latency(MonotonicTime start_time) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (now - start_time < longest_latency_ * 3 / 4 && now < latency_time_ + kLatencyLifetime) return;
+  longest_latency_ = now - start_time;
+  latency_time_ = now;
 }
 
 void GatewayClient::prefer_next_endpoint() {
@@ -244,6 +275,7 @@ void GatewayClient::restart_active_requests(const Address& member) {
   for (Request& request : active_requests_) {
     if (request.is_authentication() || (!member.empty() && request.last_member != member)) continue;
     request.attempts.clear();
+    request.attempt_start_times.clear();
     request.start_call();
   }
 }

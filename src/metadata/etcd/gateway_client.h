@@ -34,7 +34,7 @@ class GatewayClient {
   GatewayClient(Runtime& runtime, Network& network, EtcdOptions options);
   ~GatewayClient();
 
-  // Calls `callback` within a few seconds. `target` must outlive the request.
+  // Calls `callback` within 3 s, or up to 20 s while etcd is slow. `target` must outlive the request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
 
   // Returns the member that answered last.
@@ -49,6 +49,8 @@ class GatewayClient {
  private:
   struct Request;
 
+  Duration get_request_timeout() const;
+  void record_latency(MonotonicTime start_time);
   void start_queued_requests();
   void log_failure(std::string_view message);
 
@@ -73,6 +75,10 @@ class GatewayClient {
   std::map<Address, std::vector<std::unique_ptr<HttpConnection>>> idle_connections_;
   std::list<Request> queued_requests_;
   std::list<Request> active_requests_;
+  // At most one request whose callback has run. Its attempts stay open, because only a reply tells slow from down.
+  std::list<Request> expired_request_;
+  Duration longest_latency_{};
+  MonotonicTime latency_time_;
   size_t recent_hedge_count_ = 0;
   MonotonicTime next_log_time_;
   MonotonicTime last_success_time_;

@@ -14,8 +14,10 @@ namespace storylog {
 namespace {
 
 constexpr Duration kStepTimeout = 2s;
-// Covers a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome.
-constexpr Duration kMetadataStepTimeout = 6s;
+// Both cover a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome. The
+// client's timeout grows while etcd is slow.
+constexpr Duration kMinSlowStepTimeout = 6s;
+constexpr Duration kClaimTimeout = 40s;
 constexpr Duration kSlowClaimDuration = 200ms;
 // A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
 constexpr LogIndex kMaxCandidateLag = 256;
@@ -114,9 +116,9 @@ void Reconfiguration::advance_steps() {
   if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
     return enter_step(Step::kFinished);
   // Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
-  const bool may_be_slow =
-      step_ == Step::kClaim || (was_claim_slow_ && (step_ == Step::kFence || step_ == Step::kActivate));
-  const Duration timeout = may_be_slow ? kMetadataStepTimeout : kStepTimeout;
+  Duration timeout = step_ == Step::kClaim ? kClaimTimeout : kStepTimeout;
+  if (claim_duration_ >= kSlowClaimDuration && (step_ == Step::kFence || step_ == Step::kActivate))
+    timeout = std::max(kMinSlowStepTimeout, 3 * claim_duration_);
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
   if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
     return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
@@ -260,7 +262,7 @@ void Reconfiguration::claim_epoch() {
     record.salvage_number = std::max(record.salvage_number, record.epochs.back().base_index >> kSalvageIndexShift) + 1;
   state_.key.compare_and_swap(record, scope_.bind([this] {
     if (!holds_last_claim()) return abandon_attempt("the claim failed");
-    was_claim_slow_ = state_.context.get_monotonic_time() - step_start_time_ >= kSlowClaimDuration;
+    claim_duration_ = state_.context.get_monotonic_time() - step_start_time_;
     enter_step(Step::kFence);
     for (const NodeEndpoint& node : keepers_) {
       if (find_member(get_active_epoch(initial_version_.record), node.name) != nullptr) send_fence(node);

@@ -93,7 +93,7 @@ class Reconfiguration {
   size_t recorded_count_ = 0;
   Step step_ = Step::kProbe;
   MonotonicTime step_start_time_;
-  bool was_claim_slow_ = false;
+  Duration claim_duration_{};
   EpochRecord epoch_;
   CarryOverPlan plan_;
   std::vector<LogEntry> carried_entries_;

@@ -129,12 +129,28 @@ TEST_F(RunningTimeWriterTest, ExcludesAPauseOfAllNodes) {
   expect_excluded_downtime();
 }
 
-// Such a step could contain a pause of all nodes. Here, its two writes take 8 s.
-TEST_F(RunningTimeWriterTest, CountsNoStepOfMoreThanFiveSeconds) {
+TEST_F(RunningTimeWriterTest, ContinuesWhileEachWriteTakesFourSeconds) {
+  simulator_.get_metadata().get_faults().transaction_delay = 4s;
+  simulator_.run_for(5min);
+  EXPECT_GT(measure_running_time(), 4min);
+}
+
+TEST_F(RunningTimeWriterTest, ExcludesAPauseWithinASlowStep) {
   simulator_.get_metadata().get_faults().transaction_delay = 4s;
   simulator_.run_for(1min);
-  EXPECT_GT(read_running_time().end, start_ + 40s);
-  EXPECT_LT(measure_running_time(), 10s);
+  start_ = read_running_time().end;
+  pause_all_nodes(1h);
+  simulator_.run_for(1min);
+  EXPECT_GT(read_running_time().end, start_ + 1h);
+  EXPECT_LT(measure_running_time(), 80s);
+}
+
+TEST_F(RunningTimeWriterTest, RetentionChangesWhileEachWriteTakesFourSeconds) {
+  create_story_with_event(1h);
+  simulator_.get_metadata().get_faults().transaction_delay = 4s;
+  simulator_.run_for(1min);
+  send_request(0, SetRetentionRequest{kStory, 2h});
+  EXPECT_TRUE(wait_until([&] { return read_story_record(kStory).retention == 2h; }, 1min));
 }
 
 TEST_F(RunningTimeWriterTest, ExcludesAPauseAfterWhichTheFirstWritesFail) {

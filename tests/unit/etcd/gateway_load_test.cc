@@ -24,7 +24,12 @@ struct FakeMember {
   };
 
   explicit FakeMember(Runtime& runtime, const Address& address = "member:1")
-      : timer(runtime, kTickInterval, [this] { advance_password_checks(); }) {
+      : timer(runtime, kTickInterval,
+              [this] {
+                advance_password_checks();
+                send_due_replies();
+              }),
+        runtime(runtime) {
     listener = *runtime.get_network().listen(address, [this](std::unique_ptr<Connection> accepted) {
       Connection* connection = connections.emplace_back(std::move(accepted)).get();
       if (isolates_new_connections) isolated_connections.insert(connection);
@@ -63,7 +68,14 @@ struct FakeMember {
       }
       reply["more"] = key != end;
     }
-    send_reply(connection, 200, reply);
+    if (reply_delay == 0s) return send_reply(connection, 200, reply);
+    delayed_replies.emplace(runtime.get_monotonic_time() + reply_delay,
+                            [&connection, reply] { send_reply(connection, 200, reply); });
+  }
+
+  void send_due_replies() {
+    while (!delayed_replies.empty() && delayed_replies.begin()->first <= runtime.get_monotonic_time())
+      delayed_replies.extract(delayed_replies.begin()).mapped()();
   }
 
   void advance_password_checks() {
@@ -84,7 +96,10 @@ struct FakeMember {
   std::list<PasswordCheck> password_checks;
   std::vector<std::unique_ptr<Connection>> connections;
   std::unique_ptr<Listener> listener;
+  Duration reply_delay{};
+  std::multimap<MonotonicTime, Task> delayed_replies;
   PeriodicTimer timer;
+  Runtime& runtime;
 };
 
 class GatewayLoadTest : public testing::Test {
@@ -112,6 +127,21 @@ class GatewayLoadTest : public testing::Test {
   size_t client_count_ = 0;
   size_t success_count_ = 0;
 };
+
+TEST_F(GatewayLoadTest, RequestsSucceedWhileEveryReplyTakesSevenSeconds) {
+  MetadataStore& store = start_client();
+  member_.reply_delay = 7s;
+  read_until_success(store);
+  EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == 1; }, 20s));
+
+  // Once etcd is fast again, an outage is reported as quickly as before.
+  member_.reply_delay = 0s;
+  simulator_.run_for(1min);
+  member_.reply_delay = 1h;
+  bool has_failed = false;
+  store.get_key("key", [&](const Result<std::optional<KeyValue>>& entry) { has_failed = !entry; });
+  EXPECT_TRUE(simulator_.run_until([&] { return has_failed; }, 4s));
+}
 
 TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   for (uint64_t index = 0; index < 100'000; ++index) {

@@ -204,8 +204,7 @@ TEST_F(KeeperTrimTest, RefusesNewEventsWhileAFollowersDiskIsNearlyFull) {
 
 using KeeperTombstoneTest = KeeperFixture;
 
-// See journal/bugs/tombstones-fill-shard-tables.md.
-TEST_F(KeeperTombstoneTest, KnownIssueTombstonesOfOneChronicleFillTheShardTable) {
+TEST_F(KeeperTombstoneTest, EndedShardsOfOneChronicleLeaveRoomForOthers) {
   const auto create_shard = [&](uint64_t id, std::string path) {
     const auto reply = call_leader(
         kFirstPartition,
@@ -215,8 +214,10 @@ TEST_F(KeeperTombstoneTest, KnownIssueTombstonesOfOneChronicleFillTheShardTable)
   // With the longest paths, about 29,000 shards fill the table.
   for (uint64_t id = 1000; id < 40'000 && create_shard(id, fmt::format("{:0128}/{:0128}", 0, id)); ++id)
     ASSERT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, ShardId{id}}), IsAccepted());
-  const bool is_created = create_shard(999, "other/story");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_created), "is_created");
+  EXPECT_FALSE(create_shard(998, fmt::format("{:0128}/story", 0)));
+  EXPECT_TRUE(create_shard(999, "other/story"));
+  for (const PartitionLoad& load : wait_for_reply(send_request(0, GetKeeperLoadRequest()))->partitions)
+    EXPECT_FALSE(load.is_table_nearly_full);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsMeetTheStepTimeout) 
 }
 
 TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsExceedTheStepTimeout) {
-  // Above kStepTimeout of a reconfiguration (2 s), and below kRequestTimeout of the etcd client (3 s).
+  // Above kStepTimeout of a reconfiguration (2 s), and below kMinRequestTimeout of the etcd client (3 s).
   set_transaction_delay(2500ms);
   get_machine(0).cut_power();
   EXPECT_TRUE(wait_for_successor());
@@ -44,14 +44,20 @@ TEST_F(SlowMetadataTest, ACandidateThatLosesTheStoreAfterAFastClaimIsReplacedAft
   EXPECT_LT(simulator_.get_time() - cut_time, 3s);
 }
 
-// See journal/bugs/slow-etcd-stalls-failover.md.
-TEST_F(SlowMetadataTest, KnownIssueADeadLeaderIsReplacedIfTransactionsExceedTheMetadataStepTimeout) {
+TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsTakeSevenSeconds) {
   set_transaction_delay(7s);
   get_machine(0).cut_power();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(wait_for_successor()), "wait_for_successor");
-
-  set_transaction_delay(0s);
   EXPECT_TRUE(wait_for_successor());
+}
+
+// See journal/bugs/slow-etcd-stalls-failover.md.
+TEST_F(SlowMetadataTest, KnownIssueAFastClaimAndASlowActivationNeedOneEpoch) {
+  const Epoch epoch = get_record().last_claimed_epoch;
+  get_machine(0).cut_power();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_record().last_claimed_epoch > epoch; }, 30s));
+  set_transaction_delay(4s);
+  ASSERT_TRUE(wait_for_successor());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record().last_claimed_epoch.value, epoch.value + 1), "last_claimed_epoch");
 }
 
 }  // namespace
