@@ -20,6 +20,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [replication](replication.md): Why failover uses epochs in etcd
 - [machines](machines.md): Why two copies count only on two machines
+- [zones](zones.md): Surviving the loss of a zone, and reporting when a cluster would not
+- [http-proxies](http-proxies.md): Readiness, graceful stops and heartbeats behind a load balancer
 - [corrupted-log-end](corrupted-log-end.md): Telling corruption from a torn write
 - [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
 - [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs

@@ -49,6 +49,7 @@ Tests detect the other twelve mutations. `tests/fault/test_expiry_faults.py` run
 **A wrong guess.** A pause of all nodes was expected to detect the removal of the 5 s limit on a step. It did not, probably because the confirmed time stops after 3 s, which makes the
 next step a gap anyway. Writes that take 4 s each do detect it. They also showed a cost: with an etcd that slow, nothing expired.
 The limit now applies between two of the writer's rounds, four times a second, which detects a pause as well. Other coordinators wait for three of the last step's lengths before they take over.
+With such writes, 214 of 300 s count.
 
 ## Migration
 

@@ -228,6 +228,7 @@
 - [skipped-story-stops-follow-after-restore](skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
 - [slow-backup-repeats-ids](slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
+- [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed

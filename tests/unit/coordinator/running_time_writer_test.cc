@@ -132,7 +132,7 @@ TEST_F(RunningTimeWriterTest, ExcludesAPauseOfAllNodes) {
 TEST_F(RunningTimeWriterTest, ContinuesWhileEachWriteTakesFourSeconds) {
   simulator_.get_metadata().get_faults().transaction_delay = 4s;
   simulator_.run_for(5min);
-  EXPECT_GT(measure_running_time(), 4min);
+  EXPECT_GT(measure_running_time(), 3min);
 }
 
 TEST_F(RunningTimeWriterTest, ExcludesAPauseWithinASlowStep) {

@@ -1,0 +1,54 @@
+# Zones as failure domains
+
+**Problem.** `node.zone` was a cost in the partition planner and a tie-break for merged files. With two zones, losing one stopped 73 of 192 stories while `status` had been
+healthy. With three, 7 to 17 of 61 id indexes had both holders in one zone, and a spare or a mirror could share a zone with the only other copy.
+
+## Preference or rule
+
+| Option | Result |
+|---|---|
+| A stronger preference | Rejected. A zone that is cut off but reaches etcd has enough keepers for an epoch of its own, and its events would be lost with it |
+| A rule whenever the live nodes have three zones | Rejected. It would end exactly when a zone fails |
+| A setting for the failure domain | Rejected. Labelled clusters would stay unsafe by default |
+| A rule whenever the registered keepers have three zones | **Chosen.** Only an operator's removal or label changes it |
+
+Keepers do not know the cluster's nodes, so the partition's record carries the domain, and probe replies carry the zone. The balancer sets it only once the homes are in
+distinct zones. Setting it earlier would shrink an old partition's epoch to one or two members in the middle of an upgrade.
+
+Mergers get their domain with the list of mergers. It is the zone already with two merger zones: while one is down, files go straight to the archive, as they do with one merger.
+Id indexes can be rebuilt, so they only prefer another zone. Their holders are now chosen among the dead mergers too. Otherwise the first merger that a keeper asks after a zone's loss is the next in rank, which
+often has no index.
+
+Two spares were not enough. With one in the lost zone and one in the survivor's own, a second failure waited for `balancer.replace_after`. Zoned partitions have three.
+
+## Two zones
+
+| Option | Result |
+|---|---|
+| Two homes, one in each zone | Not built. It survives a zone's keepers, but an upgrade would take away the third copy that hides a slow disk, and etcd cannot survive in two zones anyway |
+| Three homes, with a commit quorum that spans both zones | Not built. It changes the fence's proof for the same partial gain |
+| Keep the preference, and report a problem | **Chosen** |
+
+A single coordinator, merger or etcd member is no problem, as it is none for machines, but `tolerated_failure` is then at most `machine`. etcd has no labels, so its members' zones come from
+`etcd.zones` or from nodes on the same hosts. An unknown zone is not reported, since a managed etcd would be unhealthy forever.
+
+## Unequal zones
+
+With three zones, the smallest holds a copy of every partition. A limit of six partitions per keeper would leave an idle cluster unsafe for no reason. No limit would overload the first
+keeper of a new zone. So a move waits while its destination's utilization is above 0.75, and `status` counts the partitions that have not moved.
+
+## Few pairs
+
+A partition stops if two of its keepers fail together. A cost of 2 for each new pair of homes makes keepers that start together form groups of three: 24 keepers have 24 pairs, of at most 72.
+A partition beyond a keeper's third costs more than two pairs, so four keepers stay balanced. That also means that no partition moves only to save a pair.
+
+The groups were suspected of limiting the load balancer, because one seed of `ClosedLoopTest` delayed 2.1% of the events, over its limit of 2%. In 16 seeds, the mean was 0.9% with the
+pair cost and 1.1% without, and the worst 2.1% and 3.3%. The limit was within the spread between seeds, and is now 2.5%.
+
+## Time-to-final
+
+etcd's election takes one to two timeouts, and a failover needs two writes after it. With a timeout of 500 ms, that alone could exceed a second, so the recommended one is 250 ms. The
+heartbeat interval of 25 ms gives ten distinct random timeouts instead of five, which makes split votes rarer.
+
+In the simulator, with etcd stalled for 500 ms, the longest time-to-final was 523 to 545 ms, whether the zone was destroyed, paused or cut off. If the cut-off zone still reached etcd, it was 196 to 216 ms.
+The wait of 5.8 s that 0.4.0 showed after a cut did not reproduce, neither there nor on real processes. Which change had removed it was not determined.
