@@ -51,4 +51,5 @@ etcd's election takes one to two timeouts, and a failover needs two writes after
 heartbeat interval of 25 ms gives ten distinct random timeouts instead of five, which makes split votes rarer.
 
 In the simulator, with etcd stalled for 500 ms, the longest time-to-final was 523 to 545 ms, whether the zone was destroyed, paused or cut off. If the cut-off zone still reached etcd, it was 196 to 216 ms.
-The wait of 5.8 s that 0.4.0 showed after a cut did not reproduce, neither there nor on real processes. Which change had removed it was not determined.
+Idle clients, new clients, new stories and split stories took at most 323 ms without an election.
+The wait of 5.8 s that was reported for 0.4.0 after a cut did not occur, neither there nor on real processes. The report has no script, and these scenarios were not run on 0.4.0, so its cause is unknown.

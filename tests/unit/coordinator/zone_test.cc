@@ -210,15 +210,95 @@ TEST_P(ZoneLossTest, ZoneThatReachesOnlyClientsAndEtcdAcknowledgesNothing) {
   expect_short_delays();
 }
 
-TEST_P(ZoneLossTest, StoriesAreCreatedWithoutTheZone) {
-  destroy_zone(GetParam(), 1000h);
-  const Timestamp start_time = simulator_.get_time();
-  for (int index = 0; index < 6; ++index) ASSERT_THAT(append_event(fmt::format("new/{}", index), "first"), Succeeds());
-  RecordProperty("creation_ms", std::to_string((simulator_.get_time() - start_time) / 1ms));
-  EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 3000);
+INSTANTIATE_TEST_SUITE_P(Zones, ZoneLossTest, testing::Values("zone-0", "zone-1", "zone-2"));
+
+// Clients that have no pending request when the zone fails, and so learn of it only through their next one.
+class OccasionalClientTest : public ZoneTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    start_zones(3);
+    for (int index = 0; index < kStoryCount; ++index) {
+      ASSERT_THAT(append_event(get_story(index), "first"), Succeeds());
+      if (index % 3 != 0) continue;
+      ASSERT_THAT(call_coordinator(ReshardStoryRequest{get_story(index), 6}), Succeeds());
+    }
+    for (int index = 0; index < kClientCount; ++index) {
+      idle_sessions_.push_back(&start_session());
+      start_append(*idle_sessions_.back(), get_story(index % kStoryCount), "before");
+    }
+    simulator_.run_for(12s + GetParam() * 130ms);
+    delays_.clear();
+  }
+
+  std::string get_zone() const { return fmt::format("zone-{}", GetParam() % 3); }
+
+  Session& start_session() {
+    SimulatedProcess& process = simulator_.start_process(fmt::format("occasional-{}", ++session_count_));
+    return process.emplace<Session>(process, cluster_->get_coordinators());
+  }
+
+  // Measures the time until the same client has replayed the event in a complete range.
+  void start_append(Session& session, const std::string& story, const std::string& kind) {
+    const auto delay = delays_.emplace(kind, kTimeout);
+    const Timestamp start_time = simulator_.get_time();
+    const std::string id = fmt::format("{:016x}", session.get_runtime().generate_random());
+    const auto on_appended = [=, this, &session](const AppendResult& result) {
+      ASSERT_TRUE(result) << result.error().message;
+      const ReplayOptions options{.start = result->timestamp, .end = result->timestamp + 1ns};
+      read_until_complete(readers_.emplace_back(session, std::vector{story}, options),
+                          [=, this] { delay->second = simulator_.get_time() - start_time; });
+    };
+    writers_.emplace_back(session, story, StoryWriterOptions{})
+        .append_event({.payload = "payload", .operation_id = id}, on_appended);
+  }
+
+  static void read_until_complete(RangeReader& reader, const Task& on_complete) {
+    reader.read_batch([&reader, on_complete](const Result<EventBatch>& batch) {
+      ASSERT_TRUE(batch) << batch.error().message;
+      if (!batch->verdict) return read_until_complete(reader, on_complete);
+      if (batch->verdict->complete) on_complete();
+    });
+  }
+
+  void expect_short_delays() {
+    for (int index = 0; index < kClientCount; ++index, simulator_.run_for(150ms)) {
+      start_append(*idle_sessions_[index], get_story(index % kStoryCount), "idle client");
+      start_append(start_session(), get_story(index % kStoryCount), "new client");
+      start_append(start_session(), fmt::format("lab/new-{}", index), "new story");
+    }
+    simulator_.run_for(12s);
+    std::map<std::string, Duration> longest_delays;
+    for (const auto& [kind, delay] : delays_) longest_delays[kind] = std::max(longest_delays[kind], delay);
+    for (const auto& [kind, delay] : longest_delays) {
+      RecordProperty(kind, std::to_string(delay / 1ms));
+      EXPECT_LT(delay / 1ms, 1000) << kind;
+    }
+  }
+
+  static constexpr int kClientCount = 45;
+  int session_count_ = 0;
+  std::vector<Session*> idle_sessions_;
+  std::list<StoryWriter> writers_;
+  std::list<RangeReader> readers_;
+  std::multimap<std::string, Duration> delays_;
+};
+
+TEST_P(OccasionalClientTest, EventsBecomeFinalWithinASecondOfAZonesLoss) {
+  destroy_zone(get_zone(), 1000h);
+  expect_short_delays();
 }
 
-INSTANTIATE_TEST_SUITE_P(Zones, ZoneLossTest, testing::Values("zone-0", "zone-1", "zone-2"));
+TEST_P(OccasionalClientTest, EventsBecomeFinalWithinASecondIfOnlyClientsReachAZone) {
+  cut_off_zone(get_zone(), false);
+  expect_short_delays();
+}
+
+TEST_P(OccasionalClientTest, EventsBecomeFinalWithinASecondIfOnlyClientsAndEtcdReachAZone) {
+  cut_off_zone(get_zone(), true);
+  expect_short_delays();
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, OccasionalClientTest, testing::Range(0, 3));
 
 TEST_F(ZoneTest, SpareReplacesAKeeperThatFailsWhileAZoneIsDown) {
   start_zones(3);
