@@ -4,6 +4,8 @@
 
 #include <fmt/compile.h>
 
+#include <boost/container/small_vector.hpp>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
@@ -29,6 +31,8 @@ struct Converters {
 
 // Returns nullopt if `text` has a surrogate. The result lives as long as `text`.
 std::optional<std::string_view> try_view_text(PyObject* text) {
+  if (PyUnicode_IS_COMPACT_ASCII(text))
+    return std::string_view(static_cast<const char*>(PyUnicode_DATA(text)), PyUnicode_GET_LENGTH(text));
   Py_ssize_t size_bytes = 0;
   if (const char* bytes = PyUnicode_AsUTF8AndSize(text, &size_bytes)) return std::string_view(bytes, size_bytes);
   if (PyErr_ExceptionMatches(PyExc_UnicodeEncodeError) == 0) throw py::error_already_set();
@@ -40,10 +44,7 @@ class JsonEncoder {
  public:
   explicit JsonEncoder(const Converters& converters) : converters_(converters) {
     constexpr size_t kTypicalTextBytes = 2048;
-    constexpr size_t kTypicalMemberCount = 60;
     text_.reserve(kTypicalTextBytes);
-    members_.reserve(kTypicalMemberCount);
-    ancestors_.reserve(kTypicalMemberCount);
   }
 
   std::string_view get_text() const { return text_; }
@@ -135,7 +136,7 @@ class JsonEncoder {
   void append_dict(PyObject* dict) {
     const size_t first_index = members_.size();
     add_members(dict);
-    const std::span members = std::span(members_).subspan(first_index);
+    const std::span members = std::span(members_.data(), members_.size()).subspan(first_index);
     const auto has_text_key = [](const Member& member) {
       return PyUnicode_Check(member.key.ptr()) && try_view_text(member.key.ptr());
     };
@@ -185,8 +186,8 @@ class JsonEncoder {
   const Converters& converters_;
   std::string text_;
   bool has_non_finite_number_ = false;
-  std::vector<PyObject*> ancestors_;
-  std::vector<Member> members_;  // Of the dicts among `ancestors_`.
+  boost::container::small_vector<PyObject*, 8> ancestors_;
+  boost::container::small_vector<Member, 64> members_;  // Of the dicts among `ancestors_`.
 };
 
 py::bytes encode_json(const Converters& converters, bool normalizes_numbers, py::handle value) {

@@ -12,6 +12,10 @@ namespace {
 constexpr size_t kEventOverheadBytes = 256;
 // A writer whose submissions are further apart is unlikely to have an event at the next tick.
 constexpr Duration kMaxSteadyInterval = 45ms;
+// Waking the loop costs the application more than an event. A writer that sends large batches, or would wait for a reply
+// anyway, therefore hands over its events only this often. See journal/writer-queue.md.
+constexpr Duration kBusyHandOverDelay = 500us;
+constexpr size_t kMinBusySubmissionCount = 4;
 // Above a failover, so that only an outage causes a notice.
 constexpr Duration kWaitNoticeDelay = 750ms;
 
@@ -157,7 +161,13 @@ void WriteBuffer::notify_when_flushed(Task task) {
 }
 
 Result<void> WriteBuffer::open_submission(Duration timeout) {
+  const Submission* previous = submissions_.empty() ? nullptr : &submissions_.back();
   submissions_.push_back({shared_from_this(), timeout});
+  if (previous != nullptr) {
+    submissions_.back().receivers.reserve(previous->receivers.size());
+    submissions_.back().batch.appends.reserve(previous->receivers.size());
+    submissions_.back().batch.open_records.reserve(std::min(previous->size_bytes, client::kMaxBatchBytes));
+  }
   Result<void> posted = loop_->post_task([this, &submission = submissions_.back()] { start_submission(submission); });
   if (!posted) submissions_.pop_back();
   return posted;
@@ -186,11 +196,25 @@ void WriteBuffer::start_submission(Submission& submission) {
   if (delayed_submission_ != nullptr) flush_events();
   submission.write = loop_->begin_write([this] { get_writer().cancel_appends(); }, [this] { begin_wait(); });
   const client::TickTime tick_time = get_writer().get_next_tick_time(options_.timeout);
+  if (waits_for_tick_ && pending_submission_count_ > 0 &&
+      (was_last_batch_large_ || (!tick_time && pending_submission_count_ >= kMinBusySubmissionCount))) {
+    return delay_busy_submission(submission, tick_time);
+  }
   if (!tick_time) return submit_events(submission, std::nullopt);
   delayed_submission_ = &submission;
   Session& session = loop_->get_session();
   tick_task_ =
       session.schedule_task(session.get_time_until(*tick_time), [this, time = *tick_time] { handle_tick(time); });
+}
+
+void WriteBuffer::delay_busy_submission(Submission& submission, client::TickTime tick_time) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (submission.state == Submission::State::kOpen) submission.state = Submission::State::kUrgent;
+  }
+  delayed_submission_ = &submission;
+  tick_task_ = loop_->get_session().schedule_task(
+      kBusyHandOverDelay, [this, tick_time] { submit_events(*std::exchange(delayed_submission_, nullptr), tick_time); });
 }
 
 // For a steady writer, the loop opens the next submission itself, so that its first event needs no wake-up either.
@@ -218,6 +242,8 @@ void WriteBuffer::submit_events(Submission& submission, client::TickTime tick_ti
     const std::lock_guard lock(mutex_);
     submission.state = Submission::State::kSealed;
   }
+  ++pending_submission_count_;
+  was_last_batch_large_ = submission.batch.open_records.size() >= client::kMinBulkBatchBytes;
   if (submission.error || submission.receivers.empty())
     return loop_->get_session().get_runtime().post_task([this, &submission] { fail_submission(submission); });
   get_writer().append_batch(std::exchange(submission.batch, {}), submission.timeout, tick_time);
@@ -257,6 +283,7 @@ void WriteBuffer::finish_append(Submission& submission, size_t index, AppendResu
 void WriteBuffer::finish_submission(Submission& submission) {
   std::list<Submission> finished_submission;  // Destroyed last, since it may hold the last reference to this buffer.
   std::vector<Task> ready_waiters;
+  --pending_submission_count_;
   {
     const std::lock_guard lock(mutex_);
     const auto position =

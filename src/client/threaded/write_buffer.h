@@ -41,7 +41,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   struct Submission {
     enum class State : uint8_t {
       kOpen,
-      kUrgent,  // It is open, and the loop will learn that it waits for no tick.
+      kUrgent,  // It is open, and the loop will submit it before the tick.
       kSealed,
     };
 
@@ -65,6 +65,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   // These functions are for the loop's thread.
   StoryWriter& get_writer();
   void start_submission(Submission& submission);
+  void delay_busy_submission(Submission& submission, client::TickTime tick_time);
   void handle_tick(MonotonicTime tick_time);
   void flush_events();
   void submit_events(Submission& submission, client::TickTime tick_time);
@@ -86,6 +87,8 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   client::TaskId tick_task_;
   MonotonicTime last_tick_time_;   // At which events were submitted.
   StoryWriter* writer_ = nullptr;  // Owned by the loop.
+  size_t pending_submission_count_ = 0;  // Submitted, and not finished.
+  bool was_last_batch_large_ = false;
   uint64_t finished_count_ = 0;
   std::vector<FailedEvent> stopped_events_;          // Until handle_stop.
   bool is_wait_checked_ = false;                     // check_wait is scheduled.

@@ -24,6 +24,7 @@ void AppendBatch::add_event(EventView event, PendingAppend&& append) {
     append.has_own_id = true;
   }
   has_supplied_timestamp |= event.timestamp != kUnstamped;
+  append.record_bytes = static_cast<uint32_t>(event.get_record_size());
   append_event_record(open_records, event);
   appends.push_back(std::move(append));
 }

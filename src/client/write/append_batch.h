@@ -61,6 +61,7 @@ struct PendingAppend {
   bool reports_failure = true;             // See StoryWriterOptions::on_failure.
   // The writer generates the id, so no other client can send it before the result is reported.
   bool has_own_id = false;
+  uint32_t record_bytes = 0;
   uint64_t index = 0;  // In the call order of its writer.
 };
 

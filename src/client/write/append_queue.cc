@@ -22,6 +22,18 @@ Duration get_deadline_resolution(Duration timeout) {
 
 bool is_routed(const AppendBatch& batch) { return batch.state >= BatchState::kQueued; }
 
+// The records have left the cache by the time of their reply, and each one's address depends on the previous header.
+void prefetch_operation_ids(const AppendBatch& batch) {
+  constexpr size_t kHeaderAndIdBytes = 64;
+  const std::string_view records = batch.get_records();
+  size_t offset = 0;
+  for (const PendingAppend& append : batch.appends) {
+    __builtin_prefetch(&records[offset]);
+    __builtin_prefetch(&records[offset + std::min<size_t>(kHeaderAndIdBytes, append.record_bytes) - 1]);
+    offset += append.record_bytes;
+  }
+}
+
 // The runs that have an earlier event which a request does not follow.
 class BlockedRuns {
  public:
@@ -366,6 +378,7 @@ Timestamp AppendQueue::apply_outcomes(Iterator batch, const AppendReply& reply,
     (*target)->add_event(event, std::move(append));
     ++find_counts(batch->shard).queued_event_count;
   };
+  prefetch_operation_ids(*batch);
   Timestamp highest_stamp;
   auto append = batch->appends.begin();
   auto record = EventRecords(batch->get_records()).begin();
