@@ -229,6 +229,7 @@
 - [slow-backup-repeats-ids](slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
+- [slow-uplink-resends-events](slow-uplink-resends-events.md): A slow or long link made a writer resend its events until they timed out
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed
 - [spool-descriptors](spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors

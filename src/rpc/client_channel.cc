@@ -111,7 +111,14 @@ void ClientChannel::write_request(std::string_view frame_prefix, SharedBytes att
     connection_->write(encode_frame_prefix({.method = ExpectClusterRequest::kMethod}, serialize(sent_expectation_), {}),
                        {});
   }
+  written_bytes_ += std::ssize(frame_prefix) + static_cast<int64_t>(attachment.size());
   connection_->write(frame_prefix, std::move(attachment));
+}
+
+UploadProgress ClientChannel::get_upload_progress() const {
+  if (state_ != State::kConnected) return {};
+  const size_t pending_bytes = connection_->get_unacknowledged_bytes();
+  return {written_bytes_ - static_cast<int64_t>(pending_bytes), pending_bytes};
 }
 
 void ClientChannel::close_connection(const Error& cause) {
@@ -127,6 +134,7 @@ void ClientChannel::close_connection(const Error& cause) {
   connection_timer_->cancel();
   decoder_ = {};
   sent_expectation_ = {};
+  written_bytes_ = 0;
   silence_start_time_.reset();
   unsent_requests_.clear();
   unsent_size_bytes_ = 0;
@@ -191,7 +199,10 @@ void ClientChannel::expire_calls() {
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     const PendingCall call = remove_call(calls_.find(deadlines_.begin()->second));
     if (state_ == State::kConnected) {
-      if (!silence_start_time_) silence_start_time_ = std::max(call.start_time, last_receive_time_);
+      if (!silence_start_time_) {
+        silence_start_time_ = std::max(call.start_time, last_receive_time_);
+        silence_start_progress_ = get_upload_progress();
+      }
       call.callback(make_error(ErrorCode::kOutcomeUnknown, "no reply from {} within {}", address_, call.timeout));
     } else {
       call.callback(make_error(ErrorCode::kUnavailable, "cannot connect to {} within {}{}", address_, call.timeout,
@@ -201,9 +212,11 @@ void ClientChannel::expire_calls() {
   }
   deadline_timer_expiry_ = MonotonicTime::max();
   arm_deadline_timer();
-  if (silence_start_time_ && now - *silence_start_time_ >= kMaxSilenceDuration) {
-    close_connection(make_error(ErrorCode::kUnavailable, "nothing was received for {}", kMaxSilenceDuration));
-  }
+  if (!silence_start_time_ || now - *silence_start_time_ < kMaxSilenceDuration) return;
+  const UploadProgress progress = get_upload_progress();
+  if (!progress.has_advanced_since(std::exchange(silence_start_progress_, progress)))
+    return close_connection(make_error(ErrorCode::kUnavailable, "nothing was received for {}", kMaxSilenceDuration));
+  silence_start_time_ = now;
 }
 
 }  // namespace storylog::rpc

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "rpc/frame.h"
+#include "rpc/upload_progress.h"
 #include "runtime/callback_scope.h"
 #include "runtime/runtime.h"
 
@@ -25,6 +26,7 @@ class ClientChannel {
 
   const Address& get_address() const { return address_; }
   bool is_connected() const { return state_ == State::kConnected; }
+  UploadProgress get_upload_progress() const;
 
   void start_call(MethodId method, ClusterVersion version, std::string_view body, SharedBytes attachment,
                   Duration timeout, Callback<EncodedMessage> callback);
@@ -80,6 +82,8 @@ class ClientChannel {
   Duration reconnect_interval_;
   MonotonicTime last_receive_time_;
   std::optional<MonotonicTime> silence_start_time_;  // Set while calls time out and nothing is received.
+  UploadProgress silence_start_progress_;
+  int64_t written_bytes_ = 0;  // To the current connection.
 
   // Requests are held here, not in the connection, until it is established, so that a timeout can withdraw them.
   std::vector<UnsentRequest> unsent_requests_;

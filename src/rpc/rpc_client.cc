@@ -37,6 +37,11 @@ bool RpcClient::is_connected(const Address& address) const {
   return channel != channels_.end() && channel->second->is_connected();
 }
 
+UploadProgress RpcClient::get_upload_progress(const Address& address) const {
+  const auto channel = channels_.find(address);
+  return channel != channels_.end() ? channel->second->get_upload_progress() : UploadProgress();
+}
+
 rpc::ClientChannel& RpcClient::get_channel(const Address& address) {
   if (last_channel_ != nullptr) {
     prefetch_object(*last_channel_);

@@ -10,6 +10,7 @@
 
 #include "core/serialization.h"
 #include "rpc/message.h"
+#include "rpc/upload_progress.h"
 #include "runtime/runtime.h"
 
 namespace storylog {
@@ -75,6 +76,8 @@ class RpcClient {
   // Connects ahead of the first request, unless there is a connection. Counts as a use. A failure is not reported.
   void open_connection(const Address& address);
   bool is_connected(const Address& address) const;
+  // May cost a system call. Without a connection, both counts are zero.
+  UploadProgress get_upload_progress(const Address& address) const;
 
   // Nodes of a cluster other than `cluster` answer later requests with kUnavailable, except at the addresses that were
   // passed to exempt_addresses before the first request. A node always expects Runtime::get_cluster_id, at any address.

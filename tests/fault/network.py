@@ -83,10 +83,13 @@ class PrivateNetwork:
         """Drops the data that a node sends on accepted connections. It still receives requests."""
         return self.keep_packets_dropped([f"tcp sport {get_port(self.cluster, name)} tcp flags psh"])
 
-    @contextlib.contextmanager
     def keep_link_slow(self, keeper, rate="2mbit"):
         """Limits the bandwidth of everything that a keeper sends."""
-        chain = f"type filter hook output priority 0\nmeta skgid {self.cluster.group_ids[keeper]} meta priority set 1:1"
+        return self.keep_group_slow(self.cluster.group_ids[keeper], rate)
+
+    @contextlib.contextmanager
+    def keep_group_slow(self, group_id, rate):
+        chain = f"type filter hook output priority 0\nmeta skgid {group_id} meta priority set 1:1"
         table = f"table inet shaping {{\nchain output {{\n{chain}\n}}\n}}\n"
         shaping = f"qdisc add dev lo root handle 1: htb\nclass add dev lo classid 1:1 htb rate {rate} quantum 65536\n"
         subprocess.run(["tc", "-batch", "-"], input=shaping, text=True, check=True)

@@ -12,8 +12,8 @@ namespace {
 constexpr size_t kEventOverheadBytes = 256;
 // A writer whose submissions are further apart is unlikely to have an event at the next tick.
 constexpr Duration kMaxSteadyInterval = 45ms;
-// Waking the loop costs the application more than an event. A writer that sends large batches, or would wait for a reply
-// anyway, therefore hands over its events only this often. See journal/writer-queue.md.
+// Waking the loop costs the application more than an event. A writer that sends large batches, or would wait for a
+// reply anyway, therefore hands over its events only this often. See journal/writer-queue.md.
 constexpr Duration kBusyHandOverDelay = 500us;
 constexpr size_t kMinBusySubmissionCount = 4;
 // Above a failover, so that only an outage causes a notice.
@@ -196,13 +196,14 @@ void WriteBuffer::start_submission(Submission& submission) {
   if (delayed_submission_ != nullptr) flush_events();
   submission.write = loop_->begin_write([this] { get_writer().cancel_appends(); }, [this] { begin_wait(); });
   const client::TickTime tick_time = get_writer().get_next_tick_time(options_.timeout);
+  Session& session = loop_->get_session();
+  const bool is_due = !tick_time || session.get_time_until(*tick_time) == 0ns;
   if (waits_for_tick_ && pending_submission_count_ > 0 &&
-      (was_last_batch_large_ || (!tick_time && pending_submission_count_ >= kMinBusySubmissionCount))) {
+      (was_last_batch_large_ || (is_due && pending_submission_count_ >= kMinBusySubmissionCount))) {
     return delay_busy_submission(submission, tick_time);
   }
-  if (!tick_time) return submit_events(submission, std::nullopt);
+  if (is_due) return submit_events(submission, tick_time);
   delayed_submission_ = &submission;
-  Session& session = loop_->get_session();
   tick_task_ =
       session.schedule_task(session.get_time_until(*tick_time), [this, time = *tick_time] { handle_tick(time); });
 }
@@ -213,8 +214,9 @@ void WriteBuffer::delay_busy_submission(Submission& submission, client::TickTime
     if (submission.state == Submission::State::kOpen) submission.state = Submission::State::kUrgent;
   }
   delayed_submission_ = &submission;
-  tick_task_ = loop_->get_session().schedule_task(
-      kBusyHandOverDelay, [this, tick_time] { submit_events(*std::exchange(delayed_submission_, nullptr), tick_time); });
+  tick_task_ = loop_->get_session().schedule_task(kBusyHandOverDelay, [this, tick_time] {
+    submit_events(*std::exchange(delayed_submission_, nullptr), tick_time);
+  });
 }
 
 // For a steady writer, the loop opens the next submission itself, so that its first event needs no wake-up either.

@@ -85,8 +85,8 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   // Only the loop uses these. A submission stays open until the tick, so that its later events need no wake-up.
   Submission* delayed_submission_ = nullptr;
   client::TaskId tick_task_;
-  MonotonicTime last_tick_time_;   // At which events were submitted.
-  StoryWriter* writer_ = nullptr;  // Owned by the loop.
+  MonotonicTime last_tick_time_;         // At which events were submitted.
+  StoryWriter* writer_ = nullptr;        // Owned by the loop.
   size_t pending_submission_count_ = 0;  // Submitted, and not finished.
   bool was_last_batch_large_ = false;
   uint64_t finished_count_ = 0;

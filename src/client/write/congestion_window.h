@@ -23,7 +23,9 @@ class CongestionWindow {
                               bool is_window_limited) {
     commit_latency = std::clamp(commit_latency, 0ns, latency);
     min_latency_ = std::min(min_latency_, latency - commit_latency);
-    if (latency > min_latency_ + 2 * commit_latency + kMaxQueueDelay) {
+    // While TCP's own window grows, a request takes several round trips.
+    const Duration max_queue_delay = std::max(kMaxQueueDelay, 2 * min_latency_);
+    if (latency > min_latency_ + 2 * commit_latency + max_queue_delay) {
       size_bytes_ -= std::min(acknowledged_bytes / 2, size_bytes_ - kMinBytes);
     } else if (is_window_limited) {
       size_bytes_ = std::min(size_bytes_ + acknowledged_bytes, kMaxBytes);

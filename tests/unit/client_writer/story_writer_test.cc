@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "client/write/congestion_window.h"
 #include "schema/tick.h"
 #include "unit/client_writer/fake_cluster.h"
 
@@ -531,6 +532,16 @@ TEST_F(StoryWriterTest, DoesNotResendToASlowLeader) {
   commit_delay = 5s;
   EXPECT_TRUE(append_and_wait({"slow"}));
   EXPECT_EQ(requests.size(), 1);
+}
+
+TEST(CongestionWindowTest, GrowsOnALongLinkWhileRequestsTakeTwoRoundTrips) {
+  for (const Duration round_trip : {10ms, 300ms}) {
+    client::CongestionWindow window;
+    window.handle_acknowledgement(0, round_trip, 0ms, true);
+    const size_t initial_bytes = window.get_size_bytes();
+    window.handle_acknowledgement(initial_bytes, round_trip + 300ms, 0ms, true);
+    EXPECT_EQ(window.get_size_bytes() > initial_bytes, round_trip == 300ms);
+  }
 }
 
 TEST_F(StoryWriterTest, SendsOnlyAppendsToALeaderThatStaysSlow) {
