@@ -52,7 +52,7 @@ def replay_payloads(cluster, *arguments):
 
 
 def test_objects_and_markers_that_vanish_within_the_grace_period_return(start_cluster):
-    cluster = start_cluster(settings=FAST_TIERS | {"tiers.archive_grace": "2min"})
+    cluster = start_cluster(settings=FAST_TIERS | {"tiers.archive_grace": "2m"})
     [result] = cluster.append_events(STORY, [{"payload": "first"}])
     wait_until(lambda: len(list_objects(cluster)) >= 2)
     cluster.stop_nodes()

@@ -22,11 +22,16 @@ struct FailedProbe {
   ErrorCode code;
 };
 
-// Probes the newest objects in every pass, and each older one in every fifth. Blocks.
+// Probes the newest objects in every pass, and each older one in every fifth. Starts with the object whose probe has
+// failed last, so that its failures add up. Blocks.
 std::optional<FailedProbe> find_unreadable_object(ObjectStore& store, const std::vector<ObjectInfo>& objects,
-                                                  size_t pass_index) {
+                                                  size_t pass_index, const std::string& failed_key) {
   constexpr size_t kNewestObjectCount = 8;
   constexpr size_t kPassCount = 5;
+  if (const auto failed = std::ranges::find(objects, failed_key, &ObjectInfo::key); failed != objects.end()) {
+    if (const Result<void> probed = probe_object(store, {{}, failed->key, failed->size_bytes}); !probed)
+      return FailedProbe{failed_key, probed.error().code};
+  }
   for (size_t index = 0; index < objects.size(); ++index) {
     if (index + kNewestObjectCount < objects.size() && index % kPassCount != pass_index % kPassCount) continue;
     const Result<void> probed = probe_object(store, {{}, objects[index].key, objects[index].size_bytes});
@@ -155,11 +160,11 @@ void MetadataArchiver::check_mirror_objects() {
   if (!mirror_ || has_lost_object_ || tiers_.get_monotonic_time() < next_probe_time_) return;
   next_probe_time_ = MonotonicTime::max();
   worker_->compute_result(
-      [store = tiers_.archive_store, objects = mirror_->get_required_objects(), pass_index = probe_pass_count_++] {
-        return find_unreadable_object(*store, objects, pass_index);
-      },
+      [store = tiers_.archive_store, objects = mirror_->get_required_objects(), pass_index = probe_pass_count_++,
+       failed_key = failed_key_] { return find_unreadable_object(*store, objects, pass_index, failed_key); },
       [this](const std::optional<FailedProbe>& failure) {
         next_probe_time_ = tiers_.get_monotonic_time() + kProbeInterval;
+        failed_key_ = failure ? failure->key : "";
         has_lost_object_ = failure && (failure->code == ErrorCode::kNotFound || failure->code == ErrorCode::kDataLoss ||
                                        ++failure_counts_[failure->key] >= kMaxFailureCount);
         if (has_lost_object_) STORYLOG_LOG(kWarning, "the archive has lost a metadata object; writing a new snapshot");

@@ -42,6 +42,7 @@ class MetadataArchiver {
   MonotonicTime next_probe_time_;  // The maximum while a pass is pending.
   size_t probe_pass_count_ = 0;
   std::map<std::string, size_t> failure_counts_;  // Of probes, by key.
+  std::string failed_key_;                        // Of the last pass.
   bool has_lost_object_ = false;
   bool is_mirrored_by_predecessor_ = false;
   bool is_standby_active_ = false;

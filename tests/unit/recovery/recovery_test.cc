@@ -3,6 +3,7 @@
 
 #include "clock/saved_time.h"
 #include "merger/files/archive_objects.h"
+#include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "metadata/unknown_time.h"
@@ -13,7 +14,6 @@
 #include "storage/id_file/id_location.h"
 #include "storage/segment/segment_writer.h"
 #include "unit/tiers/tier_cluster.h"
-#include "merger/files/pack_objects.h"
 
 namespace storylog::simulation {
 namespace {
