@@ -424,6 +424,26 @@ TEST_F(RecoveryTest, KeepsAChangeThatWasConfirmedJustBeforeTheLossOfEtcdAndOfIts
   EXPECT_EQ(get_record<StoryRecord>(make_story_key(kStoryPath)).retention, 5h);
 }
 
+TEST_F(RecoveryTest, KeepsAChangeThatWasConfirmedJustBeforeTheLossOfEtcdAndOfAZone) {
+  scenario_.zone_count = 3;
+  scenario_.coordinator_count = 4;  // The first and the last are in one zone.
+  start_cluster();
+  simulator_.run_for(1s);
+  for (const char* name : {"coordinator-1", "coordinator-2"})
+    cluster_->get_host(name).machine.get_disk().get_faults().job_latency = {50ms, 50ms};
+  ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->get_rpc_client().call(cluster_->get_coordinators()[0], SetRetentionRequest{kStoryPath, 5h}, 5s, callback);
+  }));
+  destroy_metadata();
+  for (Host& host : cluster_->get_hosts()) {
+    host.machine.cut_power();
+    if (host.zone == "zone-0") host.machine.get_disk().wipe();
+  }
+  wait_until_recovered();
+  EXPECT_EQ(get_record<StoryRecord>(make_story_key(kStoryPath)).retention, 5h);
+  EXPECT_FALSE(simulator_.get_metadata().get_key(kUnknownTimeKey));
+}
+
 TEST_F(RecoveryTest, KeepersDoNotTrimBeyondTheMirroredCatalog) {
   start_cluster();
   DiskFaults& faults = cluster_->get_host("coordinator-0").machine.get_disk().get_faults();
