@@ -15,8 +15,8 @@ std::vector<NodeEndpoint> rank_id_holders(IdSlice slice, const std::vector<NodeS
   }
   // An index can be rebuilt, so holders that share a zone or a machine are better than one.
   const NodeRecordList holders = place_copies(FailureDomain::kMachine, candidates, kIdHolderCount);
-  std::ranges::stable_partition(
-      sorted, [&](const NodeStatus* merger) { return std::ranges::count(holders, &merger->node) > 0; });
+  std::stable_partition(sorted.begin(), sorted.end(), @ @sorted,
+                        [&](const NodeStatus* merger) { return std::ranges::count(holders, &merger->node) > 0; });
   std::vector<NodeEndpoint> ranked;
   for (const NodeStatus* merger : sorted) {
     if (merger->is_live) ranked.push_back({merger->node.name, merger->node.address});
