@@ -15,7 +15,7 @@ std::vector<NodeEndpoint> rank_id_holders(IdSlice slice, const std::vector<NodeS
   }
   // An index can be rebuilt, so holders that share a zone or a machine are better than one.
   const NodeRecordList holders = place_copies(FailureDomain::kMachine, candidates, kIdHolderCount);
-  std::stable_partition(sorted.begin(), sorted.end(), @ @sorted,
+  std::stable_partition(sorted.begin(), sorted.end(),
                         [&](const NodeStatus* merger) { return std::ranges::count(holders, &merger->node) > 0; });
   std::vector<NodeEndpoint> ranked;
   for (const NodeStatus* merger : sorted) {
