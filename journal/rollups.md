@@ -1,0 +1,23 @@
+# Rollups for `latest`, and regions for rare kinds
+
+**Problem.** Run tables tell a `latest` read which packs have the last event of each run. While a story's runs stay active, those are a few recent packs.
+But a campaign's runs finish all the time, so after a year the events lie in thousands of packs, at two or more requests each.
+
+## Choices
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Which extents have one | Every permanent pack: one more object and PUT each, to save about one request | Only manifests. A record has at most 15 permanent packs outside them |
+| Format | A table of its own | An ordinary segment with fewer events, so the scan, the caches and the filters need no change |
+| Who writes it | The manifest's builder: a failure would delay the manifest, and lost rollups would need a second path | The collector's listing finds each manifest without one, and a `latest` scan supplies the events |
+| How a reader finds it | A field in the manifest: it is immutable, and is written first | One request for a header of 24 bytes |
+| Expiry | Keep it as long as its manifest: one of level 3 would hold expired payloads for months | It is deleted once its range starts to expire, and the rollups of its children remain |
+
+Counts and numeric columns, which a summary of a story would need, are not built.
+
+## Regions
+
+A pack of a story with 50 events/s joins about 150 segments, each with a few events of a rare kind. In time order, reading that kind takes either a request
+per segment or all of the pack's bytes. One region per kind, as first planned, would have made an unfiltered replay send one request per kind for each MiB.
+So there are two regions, for common and for rare blocks. `Segment.ALargeConcatenationServesARareKindAndAReplayWithFewRequests` holds a rare kind of 40
+segments to two requests and an eighth of the bytes, and a replay to two requests per read.
