@@ -131,8 +131,7 @@ void AppendQueue::refuse_event(const EventView& event, PendingAppend&& append, c
 }
 
 void AppendQueue::release_held_batches(MonotonicTime now) {
-  if (batches_.empty() || batches_.front().state != BatchState::kHeld) return;
-  if (state_ != State::kOpen) return fail_remaining_events();
+  if (state_ != State::kOpen || batches_.empty() || batches_.front().state != BatchState::kHeld) return;
   deadline_ = now + options_.shared_timeout.value();
   for (AppendBatch& batch : batches_) {
     batch.state = BatchState::kUnrouted;
@@ -464,7 +463,13 @@ void AppendQueue::cancel_appends() {
 }
 
 void AppendQueue::fail_remaining_events() {
-  STORYLOG_CHECK(state_ != State::kOpen);
+  if (state_ == State::kOpen) return;
+  // Another shard's clock may not have passed the deadline yet, so a first attempt could overtake the failed event.
+  for (auto next_batch = batches_.begin(); state_ == State::kDraining && next_batch != batches_.end();) {
+    const auto batch = next_batch++;
+    if (batch->delivery.unanswered_attempt_count == 0) fail_batch(batch, stop_error_);
+  }
+  if (state_ == State::kDraining) return;
   const Error cancellation =
       state_ == State::kCancelled
           ? stop_error_

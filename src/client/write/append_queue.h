@@ -64,8 +64,8 @@ class AppendQueue {
 
   enum class State : uint8_t {
     kOpen,
-    kDraining,   // An event with the shared deadline has timed out. The held ones fail once the others have results.
-    kStopped,    // Nothing may be sent, and fail_remaining_events is due.
+    kDraining,   // An event with the shared deadline has timed out. Only those with unanswered attempts may be sent.
+    kStopped,    // Nothing may be sent.
     kCancelled,  // Like kStopped, but final.
   };
 
@@ -81,7 +81,7 @@ class AppendQueue {
   bool holds_events(MonotonicTime now) const;
   // Returns the local deadline of the last event that is not held.
   MonotonicTime get_deadline() const { return deadline_; }
-  // Gives the held events a deadline, or fails them in State::kDraining, if all earlier events have results.
+  // Gives the held events a deadline, if all earlier events have results.
   void release_held_batches(MonotonicTime now);
 
   // Makes the added events stop waiting for their ticks.
@@ -132,7 +132,7 @@ class AppendQueue {
   bool can_send() const { return state_ == State::kOpen || state_ == State::kDraining; }
   void stop_sending();
   void cancel_appends();
-  // Requires !can_send().
+  // Fails the events that the state allows no further attempt. It must precede the attempts after any failure.
   void fail_remaining_events();
 
   struct Results {

@@ -161,8 +161,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (now >= layout_check_time_) expire_unresolved_events(now);
     if (!queue_.can_send()) {
       for (auto& [shard, sender] : std::exchange(senders_, {})) sender.expire_batches(now);
-      queue_.fail_remaining_events();
     }
+    queue_.fail_remaining_events();
     queue_.release_held_batches(now);
     MonotonicTime step_time =
         std::min(shard_map_ ? route_events(now) : wait_for_layout(now), deleted_story_retry_time_);
