@@ -105,7 +105,8 @@ TEST(SpoolFaultTest, EachRetryOfALaterSenderHasAHorizonBelowTheStoredEvent) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     SpoolFaultRun run(seed);
     run.run_writer();
-    for (Duration max_duration = 4ms; !run.run_next_sender(max_duration); max_duration *= 2) ASSERT_LT(max_duration, 1h);
+    for (Duration max_duration = 4ms; !run.run_next_sender(max_duration); max_duration *= 2)
+      ASSERT_LT(max_duration, 1h);
     run.expect_all_events_in_order();
     retry_count += run.get_retry_count();
   }
