@@ -2,6 +2,9 @@
 
 #include <utf8.h>
 
+#include <algorithm>
+#include <array>
+
 #include "core/bytes.h"
 #include "core/format.h"
 #include "core/repeat_byte.h"
@@ -10,11 +13,19 @@
 namespace storylog {
 
 bool is_valid_utf8(std::string_view text) {
-  constexpr uint64_t kNonAsciiBits = repeat_byte(0x80);
-  while (text.size() >= sizeof(uint64_t) && (load_value<uint64_t>(text.data()) & kNonAsciiBits) == 0) {
-    text.remove_prefix(sizeof(uint64_t));
+  constexpr size_t kBlockBytes = 4 * sizeof(uint64_t);
+  while (text.size() >= kBlockBytes) {
+    const auto words = load_value<std::array<uint64_t, 4>>(text.data());
+    size_t size_bytes = kBlockBytes;
+    if (((words[0] | words[1] | words[2] | words[3]) & repeat_byte(0x80)) != 0) {
+      // The block ends before a byte that starts a character.
+      while (size_bytes < text.size() && (text[size_bytes] & 0xc0) == 0x80) ++size_bytes;
+      if (!utf8::is_valid(text.begin(), text.begin() + size_bytes)) return false;
+    }
+    text.remove_prefix(size_bytes);
   }
-  return utf8::is_valid(text.begin(), text.end());
+  const auto is_ascii = [](uint8_t byte) { return byte < 0x80; };
+  return utf8::is_valid(std::ranges::find_if_not(text, is_ascii), text.end());
 }
 
 Result<void> validate_text_field(std::string_view field_name, std::string_view value) {

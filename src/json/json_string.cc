@@ -1,5 +1,6 @@
 #include "json/json_string.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -10,6 +11,9 @@
 
 namespace storylog {
 namespace {
+
+constexpr size_t kBlockBytes = 64;
+constexpr size_t kMaxEscapeBytes = 6;
 
 using CharacterTable = std::array<char, 256>;
 
@@ -50,32 +54,63 @@ char* move_plain_characters(std::string_view& text, char* output) {
   return output;
 }
 
-[[gnu::flatten]] char* escape_characters(std::string_view text, char* output) {
-  for (output = move_plain_characters(text, output); !text.empty(); output = move_plain_characters(text, output)) {
-    const auto character = static_cast<uint8_t>(text[0]);
-    text.remove_prefix(1);
-    *output++ = '\\';
-    if (kEscapeLetters[character] != 0) {
-      *output++ = kEscapeLetters[character];
-    } else {
-      constexpr std::string_view kDigits = "0123456789abcdef";
-      for (const char digit : {'u', '0', '0', kDigits[character / 16], kDigits[character % 16]}) *output++ = digit;
-    }
+// Returns a bit for each of the kBlockBytes characters that needs an escape. The compiler uses vector instructions.
+uint64_t mark_escaped_characters(const char* block) {
+  using Vector [[gnu::vector_size(16)]] = uint8_t;
+  constexpr Vector kBits = {1, 2, 4, 8, 16, 32, 64, 128, 1, 2, 4, 8, 16, 32, 64, 128};
+  uint64_t marks = 0;
+  for (size_t offset = 0; offset < kBlockBytes; offset += sizeof(Vector)) {
+    const auto bytes = load_value<Vector>(block + offset);
+    const Vector bits = std::bit_cast<Vector>((bytes < ' ') | (bytes == '"') | (bytes == '\\')) & kBits;
+    const auto [low, high] = std::bit_cast<std::array<uint64_t, 2>>(bits);
+    // Each product has the sum of a word's bytes in its highest byte.
+    marks |= (low * repeat_byte(1) >> 56 | high * repeat_byte(1) >> 56 << 8) << offset;
   }
-  return output;
+  return marks;
+}
+
+// Writes the escape of `character`, and returns how many bytes longer that is.
+size_t write_escape(uint8_t character, char* output) {
+  output[0] = '\\';
+  output[1] = kEscapeLetters[character];
+  if (kEscapeLetters[character] != 0) [[likely]]
+    return 1;
+  constexpr std::string_view kDigits = "0123456789abcdef";
+  std::ranges::copy(std::array{'u', '0', '0', kDigits[character / 16], kDigits[character % 16]}, output + 1);
+  return kMaxEscapeBytes - 1;
+}
+
+// Escapes the kBlockBytes characters at `block`, and returns the end of the output. It reads and writes up to
+// kBlockBytes more. All escapes are located first, so that no step waits for the result of the previous one.
+char* escape_block(const char* block, char* output) {
+  std::memcpy(output, block, kBlockBytes);
+  for (uint64_t marks = mark_escaped_characters(block); marks != 0; marks &= marks - 1) {
+    const int index = std::countr_zero(marks);
+    output += write_escape(block[index], output + index);
+    std::memcpy(output + index + 1, block + index + 1, kBlockBytes);
+  }
+  return output + kBlockBytes;
 }
 
 }  // namespace
 
-void append_json_string(std::string& output, std::string_view text) {
+[[gnu::flatten]] void append_json_string(std::string& output, std::string_view text) {
   constexpr size_t kPieceBytes = 2 * kKiB;
-  constexpr size_t kMaxEscapeBytes = 6;
-  std::array<char, kPieceBytes * kMaxEscapeBytes> buffer;
-  output += '"';
-  for (size_t offset = 0; offset < text.size(); offset += kPieceBytes) {
-    output.append(buffer.data(), escape_characters(text.substr(offset, kPieceBytes), buffer.data()) - buffer.data());
+  std::array<char, kPieceBytes + 2 * kBlockBytes> input;
+  std::array<char, kPieceBytes * kMaxEscapeBytes + 2 * kBlockBytes> buffer;
+  buffer.front() = '"';
+  char* end = buffer.data() + 1;
+  for (;; end = buffer.data()) {
+    const size_t size_bytes = text.copy(input.data(), kPieceBytes);
+    text.remove_prefix(size_bytes);
+    std::memset(input.data() + size_bytes, ' ', 2 * kBlockBytes);
+    size_t offset = 0;
+    for (; offset < size_bytes; offset += kBlockBytes) end = escape_block(input.data() + offset, end);
+    end -= offset - size_bytes;
+    if (text.empty()) *end++ = '"';
+    output.append(buffer.data(), end - buffer.data());
+    if (text.empty()) return;
   }
-  output += '"';
 }
 
 [[gnu::flatten]] std::optional<size_t> try_decode_json_string(std::string_view text, std::string& content) {
