@@ -6,7 +6,7 @@
 namespace storylog::http {
 namespace {
 
-// The next batch is read only once the client has received all but this much of the previous ones.
+// Further batches are read only once the client has received all but this much of the previous ones.
 constexpr size_t kMaxQueuedBytes = 64 * kKiB;
 
 struct JsonLinesFormat {
@@ -67,9 +67,7 @@ class ReadHandler final : public RequestHandler {
  private:
   static std::string format_batch(const EventBatch& batch) {
     std::string output;
-    size_t payload_bytes = 0;
-    for (const Event& event : batch.events) payload_bytes += event.payload.size();
-    output.reserve(payload_bytes * 3 / 2);
+    output.reserve(estimate_json_bytes(batch.events));
     const Timestamp deleted_through = decode_deleted_through(batch.cursor);
     for (const Event& event : batch.events) Format::append_event(output, event, deleted_through);
     output += Format::format_batch_end(batch);
@@ -81,8 +79,8 @@ class ReadHandler final : public RequestHandler {
     const bool is_drained = response_.get_queued_bytes() <= kMaxQueuedBytes;
     response_.write_chunk(std::move(chunk.text));
     if (chunk.is_last) return response_.finish_stream();
-    if (is_drained) return thread_.request_chunk(read_id_);
-    response_.wait_for_drain(kMaxQueuedBytes, [this] { thread_.request_chunk(read_id_); });
+    if (is_drained) return thread_.request_chunks(read_id_);
+    response_.wait_for_drain(kMaxQueuedBytes, [this] { thread_.request_chunks(read_id_); });
   }
 
   void send_error(const Error& error) {

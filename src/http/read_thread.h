@@ -4,6 +4,8 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <optional>
+#include <set>
 #include <string>
 
 #include "client/read/range_reader.h"
@@ -11,8 +13,9 @@
 
 namespace storylog::http {
 
-// Runs the reads of the HTTP service and formats their events on a thread of their own, so that they do not delay the
-// other requests. All methods and callbacks run on the service's event loop, except where noted.
+// Runs the reads of the HTTP service on a thread of their own, so that they do not delay the other requests, and
+// formats large batches on further threads. All methods and callbacks run on the service's event loop, except where
+// noted.
 class ReadThread {
  public:
   struct Chunk {
@@ -22,9 +25,8 @@ class ReadThread {
 
   struct ReadDefinition {
     std::string token;
-    // These two run on the read thread.
-    std::function<std::unique_ptr<RangeReader>(Session&)> create_reader;
-    std::function<std::string(const EventBatch&)> format_batch;
+    std::function<std::unique_ptr<RangeReader>(Session&)> create_reader;  // Runs on the read thread.
+    std::function<std::string(const EventBatch&)> format_batch;           // Runs on several threads at once.
   };
 
   // The last two arguments are those of SessionPool. The service's loop must have ended before the destruction.
@@ -36,33 +38,48 @@ class ReadThread {
 
   // Returns the id of a new read, and requests its first chunk. `on_chunk` must not call end_read.
   uint64_t start_read(ReadDefinition definition, Callback<Chunk> on_chunk);
-  // Requires that the previous chunk has arrived.
-  void request_chunk(uint64_t read_id);
+  // Makes sure that a chunk is requested. A few reads with large chunks get several at a time. They arrive in order,
+  // and none follows an error or the last one.
+  void request_chunks(uint64_t read_id);
   void end_read(uint64_t read_id);
 
  private:
+  struct Consumer {
+    Callback<Chunk> on_chunk;
+    size_t requested_count = 1;
+    bool has_large_chunk = false;  // Its last one.
+  };
+
   struct Read {
     std::shared_ptr<TokenSession> client;
     std::unique_ptr<RangeReader> reader;
     std::function<std::string(const EventBatch&)> format_batch;
+    enum class State : uint8_t { kIdle, kReading, kEnded } state = State::kIdle;
+    size_t unread_count = 1;  // Of the requested chunks.
+    // Those that are being formatted are empty. Each job refers to its own, and the others wait for it.
+    std::deque<std::optional<Result<Chunk>>> chunks;
   };
 
-  // These two run on the read thread.
+  // These four run on the read thread.
   void read_chunk(uint64_t read_id);
+  void handle_batch(uint64_t read_id, Result<EventBatch> batch);
+  void post_formatted_chunks(uint64_t read_id);
   void post_chunk(uint64_t read_id, Result<Chunk> chunk);
 
   void deliver_chunks();
 
   LinuxRuntime& service_runtime_;
-  std::map<uint64_t, Callback<Chunk>> chunk_handlers_;
+  std::map<uint64_t, Consumer> consumers_;
+  std::set<uint64_t> pipelined_reads_;  // They may have requested several chunks.
   std::deque<std::pair<uint64_t, Result<Chunk>>> undelivered_chunks_;
   std::unique_ptr<Timer> delivery_timer_ = service_runtime_.create_timer();
   uint64_t last_read_id_ = 0;
 
-  // These three belong to the read thread.
+  // These four belong to the read thread.
   LinuxRuntime runtime_;
   SessionPool sessions_;
   std::map<uint64_t, Read> reads_;
+  std::unique_ptr<WorkerPool> format_pool_;
 
   std::unique_ptr<WorkerPool> thread_;  // Last, so that the loop has ended before the other members are destroyed.
 };

@@ -50,6 +50,13 @@ void append_event_json(std::string& output, const Event& event) {
   output += event.provisional ? R"(,"provisional":true})" : "}";
 }
 
+size_t estimate_json_bytes(const std::vector<Event>& events) {
+  constexpr size_t kHeaderBytes = 256;
+  size_t size_bytes = 0;
+  for (const Event& event : events) size_bytes += kHeaderBytes + event.payload.size() * 5 / 4;
+  return size_bytes;
+}
+
 void append_acknowledgement_json(std::string& output, const Acknowledgement& acknowledgement) {
   append_json_string(output += R"({"timestamp":)", format_timestamp(acknowledgement.timestamp));
   append_json_string(output += R"(,"operation_id":)", acknowledgement.operation_id);

@@ -10,6 +10,8 @@ namespace storylog {
 
 // An absent kind or run id is null. A payload that is not UTF-8 becomes "payload_base64".
 void append_event_json(std::string& output, const Event& event);
+// Returns a capacity that suffices for the JSON forms of typical `events`.
+size_t estimate_json_bytes(const std::vector<Event>& events);
 void append_acknowledgement_json(std::string& output, const Acknowledgement& acknowledgement);
 
 // Replaces invalid UTF-8, which an error message may quote.

@@ -1,5 +1,3 @@
-#include <future>
-
 #include "archive_reader/archive_replay.h"
 #include "cli/archive_command.h"
 #include "cli/command.h"
@@ -36,41 +34,23 @@ struct ArchiveReplayArguments : ReplayArguments {
 
 using FollowArguments = ReadArguments<FollowOptions>;
 
-// Reads the next batch while the caller writes the previous one.
-class PrefetchingReader {
- public:
-  explicit PrefetchingReader(ArchiveScan& scan) : scan_(scan), next_batch_(start_read()) {}
-
-  Result<EventBatch> read_batch() {
-    Result<EventBatch> batch = next_batch_.get();
-    if (batch && !batch->verdict) next_batch_ = start_read();
-    return batch;
-  }
-
- private:
-  std::future<Result<EventBatch>> start_read() {
-    return std::async(std::launch::async, &ArchiveScan::read_batch, &scan_);
-  }
-
-  ArchiveScan& scan_;
-  std::future<Result<EventBatch>> next_batch_;
-};
-
 void write_progress_mark(const EventBatch& batch, Output& output) {
   if (output.is_json()) return output.write_json(encode_progress_mark(batch));
   for (const std::string& story : batch.skipped_stories) output.write_line("skipped: " + story);
 }
 
-ExitStatus write_batches(auto reader, bool is_follow, Output& output) {
+ExitStatus write_batches(auto&& reader, bool is_follow, Output& output) {
+  BatchFormatter formatter([&reader] { return reader.read_batch(); }, output.is_json());
   while (true) {
-    const Result<EventBatch> batch = reader.read_batch();
-    if (!batch) return output.report_error(batch.error());
+    const Result<FormattedBatch> formatted = formatter.take_batch();
+    if (!formatted) return output.report_error(formatted.error());
+    const EventBatch& batch = formatted->batch;
     // An interrupted follow ends with the cursor for the last event that it wrote.
     const DeferredInterrupt deferred_interrupt;
-    write_batch(*batch, output);
-    if (is_follow) write_progress_mark(*batch, output);
+    write_batch(*formatted, output);
+    if (is_follow) write_progress_mark(batch, output);
     output.flush();
-    if (batch->verdict) return batch->verdict->complete ? ExitStatus::kSuccess : ExitStatus::kIncomplete;
+    if (batch.verdict) return batch.verdict->complete ? ExitStatus::kSuccess : ExitStatus::kIncomplete;
   }
 }
 
@@ -112,7 +92,7 @@ ExitStatus run_archive_replay(const ArchiveReplayArguments& arguments, Output& o
   if (!store) return report_archive_error(store.error(), output);
   const auto scan = start_archive_replay(**store, arguments.sources, *options, end, runtime.get_wall_time(),
                                          arguments.archive.accepts_unverified_history);
-  return scan ? write_batches(PrefetchingReader(**scan), false, output) : output.report_error(scan.error());
+  return scan ? write_batches(**scan, false, output) : output.report_error(scan.error());
 }
 
 ExitStatus run_follow(const FollowArguments& arguments, Output& output) {

@@ -1,13 +1,12 @@
 #include "cli/commands/read_output.h"
 
 #include "core/format.h"
-#include "core/units.h"
 #include "json/json_forms.h"
 
 namespace storylog::cli {
 namespace {
 
-constexpr size_t kWriteBytes = 64 * kKiB;
+constexpr size_t kPendingBatchCount = 4;
 
 std::string describe_event(const Event& event) {
   std::string text = fmt::format("{} {}", event.timestamp, event.story);
@@ -28,25 +27,50 @@ std::string describe_verdict(const Verdict& verdict) {
   return text;
 }
 
-}  // namespace
-
-void write_batch(const EventBatch& batch, Output& output) {
-  for (const LostRange& range : batch.lost_ranges) {
-    if (!output.is_json()) output.write_line(fmt::format("lost: {} [{}, {})", range.story, range.start, range.end));
-  }
+std::string format_events(const EventBatch& batch, bool is_json) {
   std::string lines;
+  lines.reserve(estimate_json_bytes(batch.events));
   for (const Event& event : batch.events) {
     if (!lines.empty()) lines += '\n';
-    if (output.is_json()) {
+    if (is_json) {
       append_event_json(lines, event);
     } else {
       lines += escape_for_terminal(describe_event(event));
     }
-    if (lines.size() >= kWriteBytes || &event == &batch.events.back()) {
-      output.write_line(lines);
-      lines.clear();
-    }
   }
+  return lines;
+}
+
+}  // namespace
+
+Result<FormattedBatch> BatchFormatter::take_batch() {
+  while (pending_batches_.size() < kPendingBatchCount) start_batch();
+  Result<FormattedBatch> formatted = pending_batches_.front().get();
+  pending_batches_.pop_front();
+  return formatted;
+}
+
+void BatchFormatter::start_batch() {
+  std::promise<bool> has_successor;
+  std::future<bool> exists = std::exchange(has_next_batch_, has_successor.get_future());
+  auto format_batch = [this, exists = std::move(exists),
+                       has_successor = std::move(has_successor)]() mutable -> Result<FormattedBatch> {
+    Result<EventBatch> batch =
+        !exists.valid() || exists.get() ? read_batch_() : Error{ErrorCode::kUnavailable, "the read has ended"};
+    has_successor.set_value(batch && !batch->verdict);
+    if (!batch) return batch.error();
+    std::string lines = format_events(*batch, is_json_);
+    return FormattedBatch{std::move(*batch), std::move(lines)};
+  };
+  pending_batches_.push_back(std::async(std::launch::async, std::move(format_batch)));
+}
+
+void write_batch(const FormattedBatch& formatted, Output& output) {
+  const EventBatch& batch = formatted.batch;
+  for (const LostRange& range : batch.lost_ranges) {
+    if (!output.is_json()) output.write_line(fmt::format("lost: {} [{}, {})", range.story, range.start, range.end));
+  }
+  if (!batch.events.empty()) output.write_line(formatted.event_lines);
   if (batch.verdict) output.write_result(encode_verdict(*batch.verdict), describe_verdict(*batch.verdict));
 }
 
