@@ -95,7 +95,7 @@ void Catalog::fetch_version(StoryId story, const Callback<Version>& callback) {
     if (version) cache_version(story, *version);
     callback(version);
   };
-  read_catalog_version(runtime_, metadata_, story, cached != nullptr ? *cached : Version{}, on_read);
+  read_catalog_version(runtime_, reads_, story, cached != nullptr ? *cached : Version{}, on_read);
 }
 
 void Catalog::read_versions(const std::set<StoryId>& stories, Freshness freshness,
@@ -117,7 +117,7 @@ void Catalog::read_versions(const std::set<StoryId>& stories, Freshness freshnes
       on_done();
     });
   };
-  run_concurrent_loop(runtime_, stories.size(), kRequestConcurrency, read_story,
+  run_concurrent_loop(runtime_, stories.size(), Transaction::kMaxOperationCount, read_story,
                       [reads, callback] { callback(reads->versions); });
 }
 

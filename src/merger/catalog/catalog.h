@@ -9,6 +9,7 @@
 
 #include "core/lru_cache.h"
 #include "merger/catalog/catalog_storage.h"
+#include "metadata/batching_store.h"
 
 namespace storylog {
 
@@ -77,6 +78,7 @@ class Catalog {
 
   Runtime& runtime_;
   MetadataStore& metadata_;
+  BatchingStore reads_{runtime_, metadata_};  // A request costs etcd far more than a key in it.
   LruCache<StoryId, Version> cache_;
   LruCache<StoryId, Version> mirrored_versions_;  // Their revisions are those of the mirror.
   Revision highest_revision_;
