@@ -20,6 +20,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [replication](replication.md): Why failover uses epochs in etcd
 - [machines](machines.md): Why two copies count only on two machines
+- [zones](zones.md): Surviving the loss of a zone, and reporting when a cluster would not
+- [http-proxies](http-proxies.md): Readiness, graceful stops and heartbeats behind a load balancer
 - [corrupted-log-end](corrupted-log-end.md): Telling corruption from a torn write
 - [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
 - [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs
@@ -34,6 +36,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [occurred-at](occurred-at.md): The time at which an event happened, in two bytes
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
+- [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
 
 ## Operation ids and claims
