@@ -62,7 +62,9 @@ def main() -> None:
             time.sleep(8)  # The events are merged.
             measure_replays(program, status, arguments.repeats)
         finally:
-            subprocess.run([program, "local", "stop", f"--directory={directory}"], stdout=subprocess.DEVNULL, check=False)
+            subprocess.run(
+                [program, "local", "stop", f"--directory={directory}"], stdout=subprocess.DEVNULL, check=False
+            )
 
 
 if __name__ == "__main__":

@@ -52,12 +52,26 @@ void EmptyTailArchiver::probe_stories(const KeyListing& story_records) {
   }
   const size_t story_count = story_records.entries.size();
   if (stories->empty()) return schedule_pass(story_count);
-  run_concurrent_loop(
-      tiers_.runtime, stories->size(), kMaxProbeCount,
-      [this, stories](size_t index, const Task& on_done) {
-        probe_story((*stories)[index], Freshness::kCached, on_done);
-      },
-      [this, story_count] { write_tails(story_count); });
+  constexpr size_t kPageSize = Transaction::kMaxOperationCount;
+  const auto start_page = [this, stories](size_t index, const Task& on_done) {
+    const auto remainder = std::span(*stories).subspan(index * kPageSize);
+    probe_page(remainder.first(std::min(remainder.size(), kPageSize)), on_done);
+  };
+  run_concurrent_loop(tiers_.runtime, (stories->size() + kPageSize - 1) / kPageSize, 1, start_page,
+                      [this, stories, story_count] { write_tails(story_count); });
+}
+
+// The page's catalog records share one request to the metadata store.
+void EmptyTailArchiver::probe_page(std::span<const StoryDescriptor> stories, const Task& on_done) {
+  std::set<StoryId> ids;
+  for (const StoryDescriptor& story : stories) ids.insert(story.id);
+  tiers_.catalog.read_records(ids, Freshness::kCurrent, [=, this](const CatalogRecords& records) {
+    const auto start_probe = [=, this](size_t index, const Task& on_probed) {
+      const auto record = records.find(stories[index].id);
+      record == records.end() ? on_probed() : probe_story(stories[index], *record->second, on_probed);
+    };
+    run_concurrent_loop(tiers_.runtime, stories.size(), kMaxProbeCount, start_probe, on_done);
+  });
 }
 
 void EmptyTailArchiver::write_tails(size_t story_count) {
@@ -69,23 +83,17 @@ void EmptyTailArchiver::write_tails(size_t story_count) {
       });
 }
 
-// The cached record serves while the story stays idle: the keepers refuse the probe once they have trimmed its start.
-void EmptyTailArchiver::probe_story(const StoryDescriptor& story, Freshness freshness, const Task& on_done) {
-  tiers_.catalog.read_record(story.id, freshness, [=, this](const Result<CatalogRecordPointer>& record) {
-    if (!record) return on_done();
-    const std::vector<Extent>& extents = (*record)->extents;
-    const auto unarchived = std::ranges::find_if_not(extents, &Extent::is_archived);
-    const bool is_archived = unarchived == extents.end();
-    const Timestamp start = is_archived ? (*record)->merged_through : unarchived->start;
-    const auto record_tail = [=, this](const Result<Timestamp>& end) {
-      if (freshness == Freshness::kCached && !(is_archived && end))
-        return probe_story(story, Freshness::kCurrent, on_done);
-      if (end && *end > start) stored_.value().tails[story.id] = {story.id, start, *end};
-      on_done();
-    };
-    if (!is_archived) return record_tail(unarchived->is_lost ? start : unarchived->empty_through);
-    probe_.find_empty_through(story, start, std::max(start, tiers_.clock.get_time()), 0s, record_tail);
-  });
+// The keepers refuse the probe if they have trimmed its start since `record` was read.
+void EmptyTailArchiver::probe_story(const StoryDescriptor& story, const CatalogRecord& record, const Task& on_done) {
+  const auto unarchived = std::ranges::find_if_not(record.extents, &Extent::is_archived);
+  const bool is_archived = unarchived == record.extents.end();
+  const Timestamp start = is_archived ? record.merged_through : unarchived->start;
+  const auto record_tail = [this, id = story.id, start, on_done](const Result<Timestamp>& end) {
+    if (end && *end > start) stored_.value().tails[id] = {id, start, *end};
+    on_done();
+  };
+  if (!is_archived) return record_tail(unarchived->is_lost ? start : unarchived->empty_through);
+  probe_.find_empty_through(story, start, std::max(start, tiers_.clock.get_time()), 0s, record_tail);
 }
 
 }  // namespace storylog
