@@ -52,7 +52,7 @@ void EmptyTailArchiver::probe_stories(const KeyListing& story_records) {
   }
   const size_t story_count = story_records.entries.size();
   if (stories->empty()) return schedule_pass(story_count);
-  constexpr size_t kPageSize = Transaction::kMaxOperationCount;
+  static constexpr size_t kPageSize = Transaction::kMaxOperationCount;
   const auto start_page = [this, stories](size_t index, const Task& on_done) {
     const auto remainder = std::span(*stories).subspan(index * kPageSize);
     probe_page(remainder.first(std::min(remainder.size(), kPageSize)), on_done);
