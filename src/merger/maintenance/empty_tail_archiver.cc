@@ -55,22 +55,31 @@ void EmptyTailArchiver::probe_stories(const KeyListing& story_records) {
   static constexpr size_t kPageSize = Transaction::kMaxOperationCount;
   const auto start_page = [this, stories](size_t index, const Task& on_done) {
     const auto remainder = std::span(*stories).subspan(index * kPageSize);
-    probe_page(remainder.first(std::min(remainder.size(), kPageSize)), on_done);
+    const auto page = remainder.first(std::min(remainder.size(), kPageSize));
+    probe_page({page.begin(), page.end()}, Freshness::kCached, on_done);
   };
   run_concurrent_loop(tiers_.runtime, (stories->size() + kPageSize - 1) / kPageSize, 1, start_page,
-                      [this, stories, story_count] { write_tails(story_count); });
+                      [this, story_count] { write_tails(story_count); });
 }
 
-// The page's catalog records share one request to the metadata store.
-void EmptyTailArchiver::probe_page(std::span<const StoryDescriptor> stories, const Task& on_done) {
+// The page's catalog records share one request to the metadata store. A cached one serves while its story stays idle.
+void EmptyTailArchiver::probe_page(const std::vector<StoryDescriptor>& stories, Freshness freshness,
+                                   const Task& on_done) {
   std::set<StoryId> ids;
   for (const StoryDescriptor& story : stories) ids.insert(story.id);
-  tiers_.catalog.read_records(ids, Freshness::kCurrent, [=, this](const CatalogRecords& records) {
+  tiers_.catalog.read_records(ids, freshness, [=, this](const CatalogRecords& records) {
+    const auto active_stories = std::make_shared<std::vector<StoryDescriptor>>();
     const auto start_probe = [=, this](size_t index, const Task& on_probed) {
       const auto record = records.find(stories[index].id);
-      record == records.end() ? on_probed() : probe_story(stories[index], *record->second, on_probed);
+      if (record == records.end()) return on_probed();
+      probe_story(stories[index], *record->second, freshness, [=, story = stories[index]](bool needs_current_record) {
+        if (needs_current_record) active_stories->push_back(story);
+        on_probed();
+      });
     };
-    run_concurrent_loop(tiers_.runtime, stories.size(), kMaxProbeCount, start_probe, on_done);
+    run_concurrent_loop(tiers_.runtime, stories.size(), kMaxProbeCount, start_probe, [=, this] {
+      active_stories->empty() ? on_done() : probe_page(*active_stories, Freshness::kCurrent, on_done);
+    });
   });
 }
 
@@ -84,13 +93,15 @@ void EmptyTailArchiver::write_tails(size_t story_count) {
 }
 
 // The keepers refuse the probe if they have trimmed its start since `record` was read.
-void EmptyTailArchiver::probe_story(const StoryDescriptor& story, const CatalogRecord& record, const Task& on_done) {
+void EmptyTailArchiver::probe_story(const StoryDescriptor& story, const CatalogRecord& record, Freshness freshness,
+                                    const std::function<void(bool)>& on_done) {
   const auto unarchived = std::ranges::find_if_not(record.extents, &Extent::is_archived);
   const bool is_archived = unarchived == record.extents.end();
   const Timestamp start = is_archived ? record.merged_through : unarchived->start;
-  const auto record_tail = [this, id = story.id, start, on_done](const Result<Timestamp>& end) {
+  const auto record_tail = [=, this, id = story.id](const Result<Timestamp>& end) {
+    if (freshness == Freshness::kCached && !(is_archived && end)) return on_done(true);
     if (end && *end > start) stored_.value().tails[id] = {id, start, *end};
-    on_done();
+    on_done(false);
   };
   if (!is_archived) return record_tail(unarchived->is_lost ? start : unarchived->empty_through);
   probe_.find_empty_through(story, start, std::max(start, tiers_.clock.get_time()), 0s, record_tail);

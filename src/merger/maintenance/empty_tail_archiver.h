@@ -2,7 +2,7 @@
 
 #include <memory>
 #include <optional>
-#include <span>
+#include <vector>
 
 #include "merger/files/empty_tails.h"
 #include "merger/maintenance/metadata_archiver.h"
@@ -22,9 +22,10 @@ class EmptyTailArchiver {
   void start_pass();
   void probe_stories(const KeyListing& story_records);
   void write_tails(size_t story_count);
-  // `stories` must stay valid until `on_done` runs.
-  void probe_page(std::span<const StoryDescriptor> stories, const Task& on_done);
-  void probe_story(const StoryDescriptor& story, const CatalogRecord& record, const Task& on_done);
+  void probe_page(const std::vector<StoryDescriptor>& stories, Freshness freshness, const Task& on_done);
+  // Yields whether it needs the current record.
+  void probe_story(const StoryDescriptor& story, const CatalogRecord& record, Freshness freshness,
+                   const std::function<void(bool)>& on_done);
 
   Tiers& tiers_;
   const MetadataArchiver& metadata_archiver_;

@@ -220,7 +220,7 @@ class LeaseChecker {
 void check_checkpoint_counts(const History& history, const std::set<StoredEvent>& events,
                              std::vector<std::string>& violations) {
   if (!history.has_final_replay || history.may_lose_data) return;
-  if (history.has_clock_jumps) return;  // Every claim may then seem to approach the cluster's retention.
+  if (history.has_clock_jumps) return;            // Every claim may then seem to approach the cluster's retention.
   std::map<std::string, int64_t> allowed_counts;  // By story.
   for (const StoredEvent& event : events) {
     const std::optional<ClaimEventType> type = event.content.claim_event_type;
