@@ -14,17 +14,8 @@ namespace {
 
 using client::get_descriptor_limit;
 using client::print_notice;
+using client::SpoolMonitor;
 
-constexpr Duration kCheckInterval = 100ms;
-// A longer interval between two checks counts only this much, so that a pause of the process is not taken for an
-// outage.
-constexpr Duration kMaxCountedInterval = 500ms;
-// Well above a failover. A flush that sees no result for this long leaves its events in the spool.
-constexpr Duration kOutageTimeout = 3s;
-// Later flushes of the same outage wait for this fraction of the time since the previous one.
-constexpr int kFlushTimeDivisor = 10;
-constexpr Duration kSyncInterval = 1s;
-constexpr Duration kIdleTimeout = 10s;
 constexpr size_t kMinDiscardCount = 1024;
 
 WriterId generate_writer_id() {
@@ -45,14 +36,6 @@ bool can_keep_idle_buffer() {
 bool can_keep_queued_segment() {
   constexpr size_t kLimitDivisor = 8;
   return queued_log_count < get_descriptor_limit() / kLimitDivisor;
-}
-
-// Adds `interval` to the `duration` of a condition, which may have begun late in its first interval. Returns whether
-// `duration` has reached another multiple of kSyncInterval.
-bool extend_duration(Duration& duration, Duration interval) {
-  const Duration previous_duration = duration;
-  duration += duration == 0s ? kCheckInterval : interval;
-  return duration / kSyncInterval > previous_duration / kSyncInterval;
 }
 
 // Syncs all of `logs`, and returns the first failure.
@@ -286,9 +269,9 @@ void SpoolBuffer::activate_buffer() {
     active_self_ = shared_from_this();
     ++active_buffer_count;
     loop_->get_or_create_object<CloseHook>(id_, weak_from_this());
-    check_time_ = session.get_runtime().get_monotonic_time();
+    monitor_.start_checks(get_monotonic_time());
     check_timer_ = session.get_runtime().create_timer();
-    check_timer_->start(kCheckInterval, [this] { check_progress(); });
+    check_timer_->start(SpoolMonitor::kCheckInterval, [this] { check_progress(); });
   }
   if (!write_) {
     // It is posted because it may destroy the sender that reports the last result.
@@ -297,7 +280,7 @@ void SpoolBuffer::activate_buffer() {
     };
     write_ = loop_->begin_write(finish, [this, finish] { add_flush_waiter(finish); });
   }
-  idle_time_ = {};
+  monitor_.handle_append();
   send_events();
 }
 
@@ -371,12 +354,7 @@ bool SpoolBuffer::has_sent_through(uint64_t offset) const {
 void SpoolBuffer::add_flush_waiter(Task task) {
   if (!active_self_) return task();
   if (sender_) sender_->flush_events();
-  Duration timeout = kOutageTimeout;
-  if (abandoned_flush_time_) {
-    const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
-    timeout = std::min(timeout, (now - *abandoned_flush_time_) / kFlushTimeDivisor);
-  }
-  flush_waiters_.push_back({end_offset_, get_running_time() + timeout, std::move(task)});
+  flush_waiters_.push_back({end_offset_, monitor_.compute_flush_deadline(get_monotonic_time()), std::move(task)});
   run_waiters();
 }
 
@@ -401,47 +379,33 @@ void SpoolBuffer::deactivate_if_sent() {
   if (write_) loop_->end_write(std::exchange(write_, std::nullopt).value());
 }
 
-// Returns for how long the buffer has been active, without long pauses of the process.
-Duration SpoolBuffer::get_running_time() const {
-  const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
-  return running_time_ + std::min<Duration>(now - check_time_, kMaxCountedInterval);
-}
-
 void SpoolBuffer::check_progress() {
-  // A slow sync before a request is no outage of the cluster.
-  const bool waits_for_disk = (sender_ && sender_->is_syncing()) || (backlog_sender_ && backlog_sender_->is_syncing());
-  const Duration interval = waits_for_disk ? 0s : get_running_time() - running_time_;
-  running_time_ += interval;
-  check_time_ = loop_->get_session().get_runtime().get_monotonic_time();
-  check_timer_->start(kCheckInterval, [this] { check_progress(); });
-  if (has_sent_through(end_offset_)) {
-    extend_duration(idle_time_, interval);
-    if (idle_time_ >= kIdleTimeout || handle_count_ == 0) deactivate_if_sent();
-    return;
-  }
+  check_timer_->start(SpoolMonitor::kCheckInterval, [this] { check_progress(); });
+  const SpoolMonitor::Decision decision = monitor_.check_progress(
+      get_monotonic_time(),
+      {.has_unsent_events = !has_sent_through(end_offset_),
+       .is_full = is_full(),
+       .waits_for_disk = (sender_ && sender_->is_syncing()) || (backlog_sender_ && backlog_sender_->is_syncing())});
+  if (decision.state == SpoolMonitor::State::kUnused) return deactivate_if_sent();
+  if (decision.state == SpoolMonitor::State::kIdle) return handle_count_ == 0 ? deactivate_if_sent() : void();
   propagate_story_id();
   sync_delayed_events();
-  const bool is_sync_due = extend_duration(stalled_time_, interval);
-  if (stalled_time_ >= kSyncInterval) delayed_offset_ = end_offset_;
-  if (stalled_time_ >= kOutageTimeout)
-    is_sync_due ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
-  if (is_full()) {
-    const bool is_reported = full_time_ >= kSyncInterval;
-    extend_duration(full_time_, interval);
-    has_timed_out_ = full_time_ >= options_.timeout;
-    if (!is_reported && full_time_ >= kSyncInterval) {
-      print_notice(fmt::format("the spool {} exceeds max_spool_bytes={}, so appends to story {:?} wait for up to {}",
-                               directory_, options_.max_spool_bytes, story_path_, options_.timeout));
-    }
+  if (decision.state != SpoolMonitor::State::kSending) delayed_offset_ = end_offset_;
+  if (decision.state == SpoolMonitor::State::kOutage)
+    decision.is_sync_due ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
+  if (decision.has_append_timed_out) has_timed_out_ = true;
+  if (decision.is_full_notice_due) {
+    print_notice(fmt::format("the spool {} exceeds max_spool_bytes={}, so appends to story {:?} wait for up to {}",
+                             directory_, options_.max_spool_bytes, story_path_, options_.timeout));
   }
   run_waiters();
 }
 
 // Syncs the log if an event has stayed unsent since the previous interval, whether or not others are acknowledged.
 void SpoolBuffer::sync_delayed_events() {
-  const MonotonicTime now = loop_->get_session().get_runtime().get_monotonic_time();
+  const MonotonicTime now = get_monotonic_time();
   if (is_syncing_ || now < next_sync_time_) return;
-  next_sync_time_ = now + kSyncInterval;
+  next_sync_time_ = now + SpoolMonitor::kSyncInterval;
   if (log_->get_sent_offset() >= std::exchange(previous_end_offset_, end_offset_.load())) return;
   is_syncing_ = true;
   get_sync_pool(*loop_).compute_result([logs = list_own_logs()] { return sync_logs(logs); },
@@ -466,12 +430,11 @@ void SpoolBuffer::record_sync_result(const Result<void>& result) {
 }
 
 void SpoolBuffer::run_waiters() {
-  Runtime& runtime = loop_->get_session().get_runtime();
   std::erase_if(flush_waiters_, [&](const FlushWaiter& waiter) {
     if (!has_sent_through(waiter.end_offset)) {
-      if (waiter.deadline - get_running_time() >= kCheckInterval) return false;
+      if (!monitor_.has_flush_timed_out(waiter.deadline, get_monotonic_time())) return false;
       confirm_outage();
-      abandoned_flush_time_ = runtime.get_monotonic_time();
+      monitor_.abandon_flush(get_monotonic_time());
     }
     waiter.task();
     return true;
@@ -580,10 +543,9 @@ std::optional<EventBuffer::ResultReceiver> SpoolBuffer::take_receiver(uint64_t e
 }
 
 void SpoolBuffer::handle_progress() {
-  stalled_time_ = full_time_ = {};
+  monitor_.handle_progress();
   has_timed_out_ = false;
   is_outage_reported_ = false;
-  abandoned_flush_time_.reset();
   sent_offset_ = log_->get_sent_offset();
   update_backlog_bytes();
   {
@@ -597,7 +559,7 @@ void SpoolBuffer::handle_progress() {
     clock_offset_ = session.estimate_cluster_time() - std::chrono::system_clock::now();
   if (!sender_) send_events();
   take_receiver(log_->get_sent_offset() + 1);  // No event ends there, so this only fails the damaged ones.
-  for (FlushWaiter& waiter : flush_waiters_) waiter.deadline = get_running_time() + kOutageTimeout;
+  for (FlushWaiter& waiter : flush_waiters_) waiter.deadline = monitor_.compute_flush_deadline(get_monotonic_time());
   run_waiters();
   // These are posted because they destroy the sender that calls this function.
   if (can_start_next_log()) session.get_runtime().post_task([self = shared_from_this()] { self->start_next_log(); });

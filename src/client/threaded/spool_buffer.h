@@ -7,6 +7,7 @@
 
 #include "client/spool/backlog_sender.h"
 #include "client/spool/spool_listing.h"
+#include "client/spool/spool_monitor.h"
 #include "client/threaded/client_loop.h"
 #include "client/threaded/event_buffer.h"
 
@@ -62,7 +63,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
 
   struct FlushWaiter {
     uint64_t end_offset = 0;
-    Duration deadline{};  // The running time at which it stops waiting, unless there is progress.
+    Duration deadline{};  // See SpoolMonitor::compute_flush_deadline.
     Task task;
   };
 
@@ -98,7 +99,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   void add_flush_waiter(Task task);
   void end_write();
   void deactivate_if_sent();
-  Duration get_running_time() const;
+  MonotonicTime get_monotonic_time() const { return loop_->get_session().get_runtime().get_monotonic_time(); }
   void check_progress();
   void sync_delayed_events();
   void finish_sync(const Result<void>& result);
@@ -158,13 +159,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   std::optional<client::ClientLoop::PendingWrite> write_;
   std::list<FlushWaiter> flush_waiters_;
   std::vector<Task> capacity_waiters_;
-  MonotonicTime check_time_;  // Of the last check_progress, or of the activation.
-  Duration running_time_{};   // At check_time_.
-  // These are intervals of the running time.
-  Duration idle_time_{};
-  Duration stalled_time_{};
-  Duration full_time_{};
-  std::optional<MonotonicTime> abandoned_flush_time_;  // The last one of this outage.
+  client::SpoolMonitor monitor_{options_.timeout};
   MonotonicTime next_sync_time_;
   uint64_t previous_end_offset_ = 0;  // Of the log, when next_sync_time_ was set.
   bool is_syncing_ = false;
