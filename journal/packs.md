@@ -54,4 +54,4 @@ back. It does so only once for each range: on nearly full disks, the second atte
 - Losing both disks of a merged file, which exceeds the fault model, loses up to 7 minutes of its stories instead of 1.
 - A repair during the grace period rejects the pack, which is then built again.
 - If the mergers' disks are full, segments go to the archive, and the keepers now keep them for the grace period.
-- A directory archive keeps the empty directories of deleted packs.
+- An upload that is lost in its grace period stays in the archive until its range is packed. If every read-back fails, they accumulate, and `status` says so.

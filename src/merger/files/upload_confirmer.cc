@@ -13,11 +13,14 @@ constexpr uint64_t kMaxReadBytes = 128 * kMiB;
 constexpr int kMaxFailureCount = 5;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kConfirmationLifetime = 30s;
+constexpr int kMinReportedLossCount = 3;
+constexpr Duration kMaxRebuildDuration = 20s;
 
 }  // namespace
 
 UploadConfirmer::UploadConfirmer(const MergerContext& context, Archive& archive, GraceTimer& grace_timer)
     : context_(context), archive_(archive), grace_timer_(grace_timer) {
+  context.health->add_check(std::bind_front(&UploadConfirmer::report_problems, this));
   context.server.register_handler<GetUploadStatesRequest>(
       [this](const GetUploadStatesRequest& request, const Responder<GetUploadStatesReply>& responder) {
         responder.send_reply(get_upload_states(request));
@@ -29,7 +32,7 @@ void UploadConfirmer::upload_file(std::function<EncodedUpload(SegmentFileId)> en
   const SegmentFileId file{context_.runtime.generate_random()};
   archive_.upload_file(std::bind_front(std::move(encode), file), [this, file, callback](Result<UploadDigest> digest) {
     if (!digest) return callback(digest.error());
-    uploads_.emplace(file, Upload{std::move(digest->objects)});
+    uploads_.emplace(file, Upload{std::move(digest->objects), successive_loss_count_});
     schedule_read(file, context_.options.archive_grace);
     callback(std::move(digest->table));
   });
@@ -65,6 +68,7 @@ void UploadConfirmer::finish_read(SegmentFileId file, const Result<void>& verifi
   if (verified) {
     STORYLOG_COVER("merger.upload_confirmed");
     upload.phase = Phase::kDurable;
+    successive_loss_count_ = 0;
     context_.session.schedule_task(kConfirmationLifetime, [this, file] { uploads_.erase(file); });
   } else if (verified.error().code != ErrorCode::kDataLoss && ++upload.failure_count < kMaxFailureCount) {
     schedule_read(file, kRetryDelay);
@@ -72,9 +76,21 @@ void UploadConfirmer::finish_read(SegmentFileId file, const Result<void>& verifi
     STORYLOG_COVER("merger.upload_lost");
     STORYLOG_LOG(kWarning, "archive object {} has not outlasted its grace period, and will be uploaded again: {}",
                  upload.objects.front().info.key, verified.error().message);
+    successive_loss_count_ = std::max(successive_loss_count_, upload.earlier_loss_count + 1);
+    last_loss_time_ = context_.get_monotonic_time();
+    last_loss_cause_ = verified.error().message;
     uploads_.erase(file);
   }
   start_reads();
+}
+
+// The problem lapses, because another merger may build the next attempt.
+void UploadConfirmer::report_problems(Problems& problems) const {
+  const Duration lifetime = 2 * context_.options.archive_grace + kMaxRebuildDuration;
+  if (successive_loss_count_ < kMinReportedLossCount || context_.get_monotonic_time() - last_loss_time_ > lifetime)
+    return;
+  problems.push_back(fmt::format("cannot read its uploads back from the archive, {} times in a row: {}",
+                                 successive_loss_count_, last_loss_cause_));
 }
 
 GetUploadStatesReply UploadConfirmer::get_upload_states(const GetUploadStatesRequest& request) const {

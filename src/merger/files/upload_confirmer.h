@@ -26,6 +26,7 @@ class UploadConfirmer {
 
   struct Upload {
     std::vector<UploadDigest::Object> objects;
+    int earlier_loss_count = 0;  // The value of `successive_loss_count_` at its upload.
     Phase phase = Phase::kInGracePeriod;
     int failure_count = 0;
   };
@@ -33,6 +34,7 @@ class UploadConfirmer {
   void schedule_read(SegmentFileId file, Duration delay);
   void start_reads();
   void finish_read(SegmentFileId file, const Result<void>& verified);
+  void report_problems(Problems& problems) const;
   GetUploadStatesReply get_upload_states(const GetUploadStatesRequest& request) const;
 
   const MergerContext& context_;
@@ -42,6 +44,10 @@ class UploadConfirmer {
   std::deque<SegmentFileId> queued_files_;
   size_t running_read_count_ = 0;
   uint64_t running_read_bytes_ = 0;
+  // Since the last confirmation, this many uploads were lost of which each began after the loss of the one before.
+  int successive_loss_count_ = 0;
+  MonotonicTime last_loss_time_;
+  std::string last_loss_cause_;
 };
 
 }  // namespace storylog

@@ -75,7 +75,8 @@ PlanPacksReply PackScheduler::handle_request(const PlanPacksRequest& request) {
       story.overdue_until = now + kFailureLifetime;
     }
     if (record && demand.end <= record->merged_through) {
-      review_story(demand.story, *record);
+      // A backlog makes the record long, and each of its holders repeats the demand.
+      if (!story.is_queued[kMainLane] && now >= story.retry_at) review_story(demand.story, *record);
     } else {
       enqueue_story(demand.story, demand.is_overdue ? kMainLane : kSharedLane);
     }

@@ -175,8 +175,10 @@ Result<void> LinuxFileSystem::rename_file(const std::string& source_path, const 
   return {};
 }
 
+// A `path` that ends with '/' names an empty directory.
 Result<void> LinuxFileSystem::remove_file(const std::string& path) {
-  if (::unlink(path.c_str()) != 0) return make_errno_error("remove", path);
+  if ((path.ends_with('/') ? ::rmdir(path.c_str()) : ::unlink(path.c_str())) != 0)
+    return make_errno_error("remove", path);
   return {};
 }
 

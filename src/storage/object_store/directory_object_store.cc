@@ -10,6 +10,8 @@
 namespace storylog {
 namespace {
 
+constexpr int kMaxPutAttemptCount = 5;
+
 std::string get_parent_path(const std::string& path) { return path.substr(0, path.rfind('/')); }
 
 template <typename T>
@@ -36,8 +38,12 @@ class DirectoryObjectStore final : public ObjectStore {
     const std::string directory = get_parent_path(path);
     const std::string temporary_path =
         fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporaryKeySuffix);
-    Result<void> result = file_system_.create_directories(directory);
-    if (result) result = write_file(temporary_path, content);
+    Result<void> result;
+    // A concurrent deletion may remove the directory while it is empty.
+    for (int attempt = 0; attempt == 0 || (attempt < kMaxPutAttemptCount && is_not_found(result)); ++attempt) {
+      result = file_system_.create_directories(directory);
+      if (result) result = write_file(temporary_path, content);
+    }
     if (result) result = file_system_.rename_file(temporary_path, path);
     if (result) return file_system_.sync_directory(directory);
     std::ignore = file_system_.remove_file(temporary_path);
@@ -59,7 +65,10 @@ class DirectoryObjectStore final : public ObjectStore {
     const std::string path = get_path(key);
     Result<void> result = file_system_.remove_file(path);
     if (is_not_found(result)) return {};
-    return result ? file_system_.sync_directory(get_parent_path(path)) : result;
+    if (result) result = file_system_.sync_directory(get_parent_path(path));
+    if (!result && !is_not_found(result)) return result;
+    remove_empty_directories(key);
+    return {};
   }
 
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override { return list_files(prefix, false); }
@@ -125,6 +134,15 @@ class DirectoryObjectStore final : public ObjectStore {
       objects.push_back({key, *size_bytes});
     }
     return objects;
+  }
+
+  // Each story has a directory of packs for each day, which would slow down the listings forever. The directories of
+  // shorter keys are few, and stay.
+  void remove_empty_directories(const std::string& key) {
+    if (std::ranges::count(key, '/') < 3) return;
+    const std::string directory = get_parent_path(get_path(key));
+    if (file_system_.remove_file(directory + '/'))
+      std::ignore = file_system_.remove_file(get_parent_path(directory) + '/');
   }
 
   std::string get_path(const std::string& key) const { return root_ + "/" + key; }

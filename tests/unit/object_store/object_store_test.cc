@@ -1,6 +1,8 @@
 #include "simulator/simulator.h"
 #include "unit/object_store/store_fixture.h"
 
+#include <thread>
+
 namespace storylog {
 namespace {
 
@@ -69,6 +71,24 @@ TEST_P(ObjectStoreContract, ListsEachSubdirectoryOnce) {
     ASSERT_TRUE(store_->put_object(key, "x"));
   EXPECT_EQ(*store_->list_subdirectories("a/"), (std::vector<std::string>{"b", "b.c"}));
   EXPECT_TRUE(store_->list_subdirectories("absent/")->empty());
+}
+
+TEST_P(ObjectStoreContract, PutsSucceedWhileDeletionsEmptyTheirDirectory) {
+  const auto put_and_delete = [this](const std::string& key) {
+    for (int round = 0; round < 50; ++round) {
+      ASSERT_TRUE(store_->put_object(key, "content"));
+      ASSERT_TRUE(store_->read_object(key, 0, 7));
+      ASSERT_TRUE(store_->delete_object(key));
+    }
+  };
+  {
+    const std::jthread other(put_and_delete, "a/b/c/1");
+    put_and_delete("a/b/c/2");
+  }
+  ASSERT_NO_FATAL_FAILURE(put_and_delete("a/b/c/3"));
+  if (GetParam() != "Directory") return;
+  for (const auto& entry : std::filesystem::recursive_directory_iterator(directory_))
+    EXPECT_NE(entry.path().filename(), "b");
 }
 
 TEST_P(ObjectStoreContract, RejectsInvalidKeysAndOtherClusters) {

@@ -81,6 +81,25 @@ TEST_F(Packs, APackThatTheServerCannotReadIsBuiltAgain) {
   expect_other_pack(pack);
 }
 
+TEST_F(Packs, StatusReportsAnArchiveThatDamagesEveryPack) {
+  start_and_archive_events();
+  append_events();
+  const auto reports_losses = testing::Contains(testing::HasSubstr("cannot read its uploads back"));
+  std::set<std::string> seen_keys = {get_object_key()};
+  for (int round = 0; !testing::Value(fetch_problems(), reports_losses); ++round) {
+    ASSERT_LT(round, 1000);
+    for (const ListedPack& pack : list_story_packs()) {
+      const std::string key = make_pack_key(pack.name);
+      if (seen_keys.insert(key).second) objects_.at(key).front() ^= 1;
+    }
+    simulator_.run_for(200ms);
+  }
+  expect_all_events();
+  wait_until_archived();
+  wait_for_problems(testing::IsEmpty());
+  expect_no_garbage();
+}
+
 TEST_F(Packs, SurvivesTheLossOfAPackTogetherWithOneHolder) {
   const Extent pack = start_and_upload_pack();
   Host* holder = list_holders().front();
