@@ -55,7 +55,7 @@
 - [creation-stalls-on-cut-link](creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [cut-coordinator-saves-gap](cut-coordinator-saves-gap.md): Expired events return if a coordinator was cut off while etcd refused writes
-- [cut-keeper-blocks-administration](cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories (open)
+- [cut-keeper-blocks-administration](cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories
 - [damaged-successor-unnamed](damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [default-follow-resumption](default-follow-resumption.md): A follow with the default start could not resume from its own cursor
 - [deferred-story-ignores-tombstone](deferred-story-ignores-tombstone.md): A deleted story blocked a resumed follow although its tombstone was read

@@ -1,4 +1,4 @@
-# A leader that no coordinator reaches blocks changes to its stories (open)
+# A leader that no coordinator reaches blocks changes to its stories
 
 **Found by** an independent tester of the promises. It was not compared with 0.3.0.
 
@@ -11,4 +11,4 @@ a follower only if it has the field `allows_forwarding`. The requests that start
 
 **Fix.** One [relay](../relay.md) carries every request for a leader. `CutOffLeaderTest` has the three changes.
 
-**Open.** The coordinators still ask a keeper for its load directly, so `status` reports no live leader. That has no test.
+`status` asks a silent keeper for its load through a keeper that shares its partition, and then reports only the broken link. The balancer still treats it as absent.

@@ -8,6 +8,21 @@ namespace {
 
 // Below the timeout of a client's first attempt.
 constexpr Duration kProbeTimeout = 800ms;
+constexpr Duration kRelayedReportTimeout = 300ms;
+// Above the relay's own timeout, because a timeout of the call could close the connection to a healthy keeper.
+constexpr Duration kRelayCallTimeout = 6s;
+
+// Returns a live keeper that shares an epoch with `keeper_name`, or null.
+const NodeRecord* find_relay(const ClusterView& view, std::string_view keeper_name) {
+  for (const auto& [id, partition] : view.partitions) {
+    const EpochRecord& epoch = get_active_epoch(partition);
+    if (find_member(epoch, keeper_name) == nullptr) continue;
+    for (const EpochMember& member : epoch.members) {
+      if (view.is_live(member.node.name)) return &view.find_node(member.node.name)->status.node;
+    }
+  }
+  return nullptr;
+}
 
 // A check may wait for the rest of one attempt on the archive, and then for its own.
 Duration compute_timeout(const ClusterView& view) {
@@ -26,8 +41,12 @@ class ClusterProbe {
     list_keys(kNodePrefix, node_listing_);
     list_keys(kPartitionPrefix, partition_listing_);
     for (const auto& [name, node] : context_.cluster.get_view().nodes) {
-      if (!node.status.is_live) continue;
       const NodeRecord& record = node.status.node;
+      if (!node.status.is_live) {
+        if (const NodeRecord* relay = find_relay(context_.cluster.get_view(), name))
+          request_relayed_load(record, *relay);
+        continue;
+      }
       NodeReport& report = reports_[record.incarnation];
       report.address = record.address;
       report.health = make_error(ErrorCode::kUnavailable, "no reply within {}", timeout_);
@@ -80,6 +99,21 @@ class ClusterProbe {
     context_.session.get_rpc_client().call(report.address, Request{}, kProbeTimeout, track_request<Reply>(on_reply));
   }
 
+  // A keeper that is cut off only from this coordinator still leads its partitions.
+  void request_relayed_load(const NodeRecord& keeper, const NodeRecord& relay) {
+    const auto on_reply = track_request<KeeperLoad>([this, name = keeper.name](Result<KeeperLoad> load) {
+      if (load) relayed_loads_[name] = std::move(*load);
+    });
+    const auto finish_request = [pending = std::make_shared<Callback<KeeperLoad>>(on_reply)](Result<KeeperLoad> load) {
+      if (*pending) std::exchange(*pending, nullptr)(std::move(load));
+    };
+    context_.session.get_rpc_client().call(Destination{keeper.address, relay.address},
+                                           GetKeeperLoadRequest{false, {}, keeper.name}, kRelayCallTimeout,
+                                           finish_request);
+    context_.session.schedule_task(kRelayedReportTimeout,
+                                   [finish_request] { finish_request(Error{ErrorCode::kUnavailable}); });
+  }
+
   void request_health(NodeReport& report) {
     const auto on_reply = [&report](Result<HealthReport> health) { report.health = std::move(health); };
     context_.session.get_rpc_client().call(report.address, CheckHealthRequest{}, timeout_,
@@ -108,6 +142,13 @@ class ClusterProbe {
       result.problems.push_back(fmt::format("node {} has not seen etcd's latest changes", context_.node.self.name));
     }
     for (auto& [name, node] : result.view.nodes) {
+      if (const auto load = relayed_loads_.find(name); load != relayed_loads_.end() && !node.status.is_live) {
+        node.status.is_live = true;
+        node.load = std::move(load->second);
+        result.problems.push_back(fmt::format("node {} does not answer at {}, but it runs, and other keepers reach it",
+                                              name, node.status.node.address));
+        continue;
+      }
       if (!node.status.is_live) continue;
       for (const std::string& problem : apply_report(node))
         result.problems.push_back(fmt::format("node {} {}", name, problem));
@@ -127,6 +168,7 @@ class ClusterProbe {
   std::optional<KeyListing> node_listing_;
   std::optional<KeyListing> partition_listing_;
   std::map<IncarnationId, NodeReport> reports_;
+  std::map<std::string, KeeperLoad> relayed_loads_;
   CallbackScope scope_;
 };
 

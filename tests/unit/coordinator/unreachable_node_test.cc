@@ -36,6 +36,13 @@ class CutOffLeaderTest : public ClusterFixture {
 
 TEST_F(CutOffLeaderTest, ReshardSucceeds) { EXPECT_THAT(call_coordinator(ReshardStoryRequest{kStory, 2}), Succeeds()); }
 
+TEST_F(CutOffLeaderTest, StatusReportsOnlyTheBrokenLink) {
+  const Result<ClusterStatus> status = call_coordinator(GetClusterStatusRequest{});
+  ASSERT_THAT(status, Succeeds());
+  EXPECT_THAT(status->problems, testing::ElementsAre(testing::HasSubstr("but it runs, and other keepers reach it")));
+  EXPECT_EQ(status->lagging_story_count, 0);
+}
+
 TEST_F(CutOffLeaderTest, RetentionChangeSucceeds) {
   EXPECT_THAT(call_coordinator(SetRetentionRequest{kStory, 1h}), Succeeds());
 }
