@@ -23,11 +23,13 @@ from fault.test_cluster_faults import find_etcd_leader
 from support.cluster import run_cluster
 
 BUSIEST_STORY = "bench/story-0"
-FAULT_START_SECONDS = 4
 FIGURES = [
     "error_count",
     "violation_count",
     "worst_freeze_us",
+    "worst_busy_freeze_us",
+    "time_to_final_p99_us",
+    "time_to_final_max_us",
     "ack_max_us",
     "first_append_p99_us",
     "first_append_max_us",
@@ -41,6 +43,7 @@ class Case:
     limits: dict[str, int] = field(default_factory=lambda: {"worst_freeze_us": 300_000})
     bench_arguments: tuple[str, ...] = ()
     duration_seconds: int = 12
+    fault_start_seconds: int = 4
 
 
 def make_machine_loss_case(coordinator: str, has_etcd_leader: bool) -> Case:
@@ -54,9 +57,23 @@ def make_machine_loss_case(coordinator: str, has_etcd_leader: bool) -> Case:
     return Case(keep_machine_paused, limits, ("--story-creation-rate=50",))
 
 
+def make_failover_case(keep_fault: Callable[[Any, Any, str], Any], max_time_to_final_us: int) -> Case:
+    # A keeper's silence timeout shrinks during its first seconds.
+    return Case(keep_fault, {"time_to_final_max_us": max_time_to_final_us}, duration_seconds=10, fault_start_seconds=10)
+
+
+def make_gray_failure_case(keep_fault: Callable[[Any, Any, str], Any]) -> Case:
+    return Case(keep_fault, {"time_to_final_max_us": 2_000_000})
+
+
 CASES = {
     "no_fault": Case(lambda *_: contextlib.nullcontext(), {"new_epoch_count": 0}),
-    "pause": Case(lambda cluster, _, leader: cluster.keep_paused(leader)),
+    "kill": make_failover_case(lambda cluster, _, leader: cluster.keep_killed(leader), 100_000),
+    "pause": make_failover_case(lambda cluster, _, leader: cluster.keep_paused(leader), 150_000),
+    "cut": make_failover_case(lambda _, network, leader: network.keep_isolated(leader), 150_000),
+    "incoming_loss": make_gray_failure_case(lambda _, network, leader: network.keep_incoming_packets_lost(leader)),
+    "firewall": make_gray_failure_case(lambda _, network, leader: network.keep_new_connections_dropped(leader)),
+    "mtu": make_gray_failure_case(lambda _, network, leader: network.keep_large_packets_dropped(leader)),
     "full_disk": Case(lambda cluster, _, leader: cluster.keep_disk_full(leader)),
     "slow_disk": Case(lambda cluster, _, leader: cluster.keep_disk_slow(leader)),
     "hung_disk": Case(lambda cluster, _, leader: cluster.keep_fsync_stalled(leader)),
@@ -86,7 +103,7 @@ def run_case(case: Case, bench_arguments: list[str]) -> dict[str, int]:
         command = [*BENCH_COMMAND, "--json", f"--endpoint={cluster.endpoint}", "--chronicle=bench"]
         command += [f"--duration={case.duration_seconds}s", *bench_arguments, *case.bench_arguments]
         with subprocess.Popen(command, stdout=subprocess.PIPE) as bench:
-            time.sleep(FAULT_START_SECONDS)
+            time.sleep(case.fault_start_seconds)
             with case.keep_fault(cluster, network, cluster.wait_for_leader(BUSIEST_STORY)):
                 output, _ = bench.communicate()
         summary = json.loads(output.splitlines()[-1])

@@ -19,10 +19,9 @@ its own address, and starts no failover without an answer. That ends 10 s after 
 
 **Tests.** `BlockedFollowerTest`. On real processes, a new client's longest append took 0.03 to 0.06 s instead of 2.4 to 3.4 s (five runs each, two of them after the removal).
 
-## Open: only new connections are blocked
+## Only new connections are blocked
 
-Such a follower receives every entry on its established connections, so it has no sign of the fault, and replaces a paused leader. New clients then wait about 6 s,
-until the preferred leader returns. It is a case of [a leader that accepts no new connection](leader-without-incoming-connections.md).
-No fix was attempted: every failover would have to wait for a new connection to the candidate, and behind a NAT for its timeout.
+Such a follower received every entry on its established connections, and replaced a paused leader, so new clients waited about 6 s. A peer now
+[connects to the candidate](../gray-failures.md) during its probe, which works behind a NAT too.
 
-**Test.** `RefusedConnectionsTest.KnownIssueAFollowerThatAcceptsNoNewConnectionDoesNotTakeOver`.
+**Test.** `RefusedConnectionsTest.AFollowerThatAcceptsNoNewConnectionDoesNotTakeOver`.

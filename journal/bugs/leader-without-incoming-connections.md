@@ -27,20 +27,7 @@ The leadership returns only after the keeper has received entries for 5 s, so a 
 
 **Untried:** two such keepers in one partition, which cannot be fenced, and a firewall that admits the keepers but no client.
 
-## Open: the failover starts only after about 2 s
+## The heartbeats are replaced
 
-A shorter heartbeat timeout would let one lost SYN replace a healthy leader, so it was not attempted.
-
-**Test:** `RefusedConnectionsTest.KnownIssueALeaderWithoutIncomingConnectionsIsReplacedWithinOneSecond` is expected to fail. It also checks that a successor leads within 3.5 s.
-
-## Open: only new connections are blocked
-
-**Found** by an independent tester of this fix. 0.3.0 has it too. **Symptom:** with a firewall that drops only SYN packets, the leader stays, new clients cannot append,
-and `status` is healthy. **Cause:** entries and heartbeats on established connections count as proof that peers can connect.
-
-**Workaround.** Correct the rule, or restart the keeper, which closes those connections.
-
-**Why it is open.** No fix was attempted. Every follower would have to open new connections periodically, in plain use too, and a failed connection would have to outweigh
-requests that do arrive. A full accept queue on an overloaded machine also drops SYN packets, so a healthy leader would hand over, and the load would follow it.
-
-**Test:** `RefusedConnectionsTest.KnownIssueALeaderThatAcceptsNoNewConnectionIsReplaced`.
+They used established connections, so a firewall that dropped only SYN packets went unnoticed, and their timeout of 2 s had to allow for a lost SYN.
+Peers now [test a keeper's address](../gray-failures.md) with new connections. `RefusedConnectionsTest` has both cases.

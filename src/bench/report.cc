@@ -41,6 +41,12 @@ void add_reader_figures(json::object& report, const Workload& workload, const Me
   });
   add_worst_story(report, "worst_freeze", workload, measurements,
                   [](const StoryMeasurements& story) { return story.longest_freeze; });
+  // An idle story's mark advances only every kIdleUpdateInterval, which hides shorter freezes.
+  add_worst_story(report, "worst_busy_freeze", workload, measurements, [&](const StoryMeasurements& story) {
+    constexpr Duration kMaxBusyEventGap = 5ms;
+    const auto event_count = static_cast<int64_t>(story.time_to_final.sample_count);
+    return event_count * kMaxBusyEventGap >= workload.duration ? story.longest_freeze : 0ns;
+  });
 }
 
 void add_server_figures(json::object& report, const Measurements& measurements, uint64_t event_count) {

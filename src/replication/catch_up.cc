@@ -39,11 +39,11 @@ void read_local_entries(ReplicaState& state, Epoch epoch, LogIndex first_index, 
 
 }  // namespace
 
-void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
-                   LogIndex last_index, Callback<FetchedEntries> callback) {
+void fetch_entries(ReplicaState& state, RpcClient& client, const NodeEndpoint& source, Epoch epoch,
+                   LogIndex first_index, LogIndex last_index, Callback<FetchedEntries> callback) {
   if (state.context.is_self(source))
     return read_local_entries(state, epoch, first_index, last_index, std::move(callback));
-  state.context.fetch_rpc.call(
+  client.call(
       source.address, FetchRequest{state.key.get_version(), epoch, first_index, last_index}, kFetchTimeout,
       [first_index, callback = std::move(callback)](const Result<FetchReply>& reply, const SharedBytes& payloads) {
         if (!reply) return callback(reply.error());
@@ -94,7 +94,7 @@ void CatchUp::fetch_missing_entries() {
   const LogIndex commit_index = store.get_commit_index(active_epoch);
   const bool is_in_epoch = first_index <= commit_index;
   const LogIndex last_index = std::max({first_index, state_.catch_up_index, state_.applied_index});
-  fetch_entries(state_, source, is_in_epoch ? active_epoch : Epoch(), first_index,
+  fetch_entries(state_, state_.context.fetch_rpc, source, is_in_epoch ? active_epoch : Epoch(), first_index,
                 is_in_epoch ? std::min(last_index, commit_index) : last_index,
                 scope_.bind([this, source_name = source.name](const Result<FetchedEntries>& fetched) {
                   handle_reply(source_name, fetched);

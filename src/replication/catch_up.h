@@ -14,8 +14,8 @@ struct FetchedEntries {
 };
 
 // Sends a FetchRequest to `source` and decodes its reply. Reads the local store if `source` is this keeper.
-void fetch_entries(ReplicaState& state, const NodeEndpoint& source, Epoch epoch, LogIndex first_index,
-                   LogIndex last_index, Callback<FetchedEntries> callback);
+void fetch_entries(ReplicaState& state, RpcClient& client, const NodeEndpoint& source, Epoch epoch,
+                   LogIndex first_index, LogIndex last_index, Callback<FetchedEntries> callback);
 
 // Copies the committed entries that a replica lacks, or whose copy is damaged, from its peers.
 class CatchUp {

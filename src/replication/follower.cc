@@ -7,24 +7,19 @@
 
 namespace storylog {
 
-void Follower::handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
+bool Follower::handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
                                 const Responder<ReplicaStatus>& responder) {
-  if (auto stored = store_entries(request, payloads); !stored) return responder.send_error(stored.error());
+  if (auto stored = store_entries(request, payloads); !stored) {
+    responder.send_error(stored.error());
+    return false;
+  }
   has_normal_peers_ = request.has_normal_peers;
-  if (request.needs_heartbeat) send_heartbeat();
   state_.advance_commit_index(epoch_, std::min(request.commit_index, log_end_));
   state_.context.wal.wait_for_sync(scope_.bind([this, epoch = request.epoch, responder] {
     if (auto current = check_epoch(epoch); !current) return responder.send_error(current.error());
     responder.send_reply(state_.get_status());
   }));
-}
-
-void Follower::send_heartbeat() {
-  const MonotonicTime now = state_.context.get_monotonic_time();
-  const EpochRecord& epoch = get_active_epoch(state_.key.get_record());
-  if (epoch.number != epoch_ || now < next_heartbeat_time_) return;
-  next_heartbeat_time_ = now + kHeartbeatInterval;
-  state_.context.control_rpc.notify(epoch.members.front().node.address, HeartbeatRequest{});
+  return true;
 }
 
 Result<void> Follower::check_epoch(Epoch epoch) const {

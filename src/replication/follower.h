@@ -10,7 +10,8 @@ class Follower {
  public:
   explicit Follower(ReplicaState& state) : state_(state) {}
 
-  void handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
+  // Returns whether it has accepted the entries.
+  bool handle_replicate(const ReplicateRequest& request, const SharedBytes& payloads,
                         const Responder<ReplicaStatus>& responder);
 
   // Stops acknowledging `epoch` and all earlier ones, and reports this keeper's log of it. If this keeper leads
@@ -23,7 +24,6 @@ class Follower {
   bool has_normal_peers() const { return has_normal_peers_; }
 
  private:
-  void send_heartbeat();
   Result<void> check_epoch(Epoch epoch) const;
   Result<void> store_entries(const ReplicateRequest& request, const SharedBytes& payloads);
 
@@ -32,7 +32,6 @@ class Follower {
   Epoch epoch_;
   LogIndex log_end_ = 0;
   bool has_normal_peers_ = false;
-  MonotonicTime next_heartbeat_time_;
   CallbackScope scope_;
 };
 

@@ -60,11 +60,9 @@ void Replica::update_role() {
 
 void Replica::finish_reconfiguration() {
   auto leader = std::exchange(reconfiguration_, nullptr)->take_result();
-  const ReplicationContext& context = state_.context;
-  // The random part separates candidates that keep superseding each other.
-  const Duration base_delay = context.options.failover_timeout / 4;
-  failure_detector_.postpone_failover(base_delay +
-                                      base_delay * static_cast<int>(context.node.runtime.generate_random() % 16) / 16);
+  failure_detector_.postpone_next_attempt();
+  // The next attempt may be due before the next tick.
+  suspicion_timer_->start(0ms, [this] { handle_tick(); });
   last_attempt_error_ = leader ? std::nullopt : std::optional(leader.error());
   if (leader) {
     STORYLOG_CHECK(!leader_, "partition={} would lead two epochs", state_.partition);
@@ -87,6 +85,9 @@ void Replica::stop_leading() {
   const bool is_replaced = !reconfiguration_ || !reconfiguration_->has_claim();
   if (is_replaced && leader_->get_latencies().get_follower_latency() > context.options.failover_timeout / 2)
     context.slow_leader_hold_down.record_condition(context.get_monotonic_time());
+  // Whatever has silenced this leader may do so again.
+  if (const MonotonicTime now = context.get_monotonic_time(); is_replaced && state_.last_commit_time)
+    context.stall_history.record_delay(now - *state_.last_commit_time - context.options.idle_interval, now);
   if (std::exchange(leader_, nullptr)->is_serving()) state_machine_.stop_leading();
 }
 
@@ -159,7 +160,7 @@ void Replica::run_maintenance() {
     failure_detector_.cancel_postponement();
   }
   // A replica that is not caught up starts no reconfiguration, so only this probe tells a spare that it was replaced.
-  if (needs_log() && (is_caught_up() || failure_detector_.has_recent_commit())) {
+  if (needs_log() && (is_caught_up() || failure_detector_.has_working_leader())) {
     removal_probe_.reset();
   } else if (!removal_probe_ || removal_probe_->is_finished()) {
     removal_probe_ = std::make_unique<PeerProbe>(state_, state_.key.get_record().homes);
@@ -170,14 +171,9 @@ void Replica::run_maintenance() {
 const EpochMember* Replica::check_reachability() {
   constexpr Duration kRetryInterval = 1s;  // Allows other planned changes between handovers that fail.
   ReplicationContext& context = state_.context;
-  if (context.get_monotonic_time() < next_reachability_check_time_) return nullptr;
-  const EpochMember* follower = leader_->find_follower_without_heartbeats();
-  if (follower == nullptr) return nullptr;
-  next_reachability_check_time_ = context.get_monotonic_time() + kRetryInterval;
-  if (!std::exchange(context.is_unreachable, true)) {
-    STORYLOG_LOG(kWarning, "this keeper gives up its leadership: no follower can connect to its address {}",
-                 context.node.self.address);
-  }
+  if (!context.is_unreachable || context.get_monotonic_time() < next_reachability_check_time_) return nullptr;
+  const EpochMember* follower = leader_->select_reachable_follower();
+  if (follower != nullptr) next_reachability_check_time_ = context.get_monotonic_time() + kRetryInterval;
   return follower;
 }
 
@@ -250,12 +246,12 @@ void Replica::handle_replicate(const ReplicateRequest& request, const SharedByte
     failure_detector_.postpone_failover(timeout);
     activation_deadline_ = state_.context.get_monotonic_time() + timeout * 2 / 3;
   }
-  follower_.handle_replicate(request, payloads, responder);
+  if (follower_.handle_replicate(request, payloads, responder)) failure_detector_.record_entries(request, responder);
 }
 
 ProbeReply Replica::handle_probe(const ProbeRequest& request) {
   state_.key.adopt_version(request.version);
-  const bool has_leader = failure_detector_.has_recent_commit() || (reconfiguration_ && reconfiguration_->has_claim());
+  const bool has_leader = failure_detector_.has_working_leader() || (reconfiguration_ && reconfiguration_->has_claim());
   return {state_.get_node_name(), state_.get_status(), has_leader, state_.key.get_version(), leader_ != nullptr};
 }
 

@@ -22,7 +22,7 @@ class Replica final : public ReplicatedLog {
   // Returns null unless this keeper leads.
   const Leader* find_leader() const { return leader_.get(); }
 
-  // Call it every FailureDetector::kCheckInterval.
+  // Call it every FailureDetector::kCheckInterval, and when a leader's connection has closed.
   void handle_tick();
   // Returns whether this keeper does not need the replica and two members hold all entries that it may have.
   bool is_obsolete() const;
@@ -66,7 +66,7 @@ class Replica final : public ReplicatedLog {
   void apply_committed_entries();
   void apply_entries(const std::vector<LogEntry>& entries);
   void run_maintenance();
-  // Returns the follower that should take over because no peer can connect to this keeper, or null.
+  // Returns the follower that should take over because new connections to this keeper fail, or null.
   const EpochMember* check_reachability();
   void check_leadership();
   void start_reconfiguration(ReconfigurationCause cause);

@@ -8,6 +8,11 @@
 #include "replication/failover/membership.h"
 
 namespace storylog {
+namespace {
+
+constexpr Duration kMinStalledTickGap = 50ms;
+
+}  // namespace
 
 ReplicationContext::ReplicationContext(NodeContext node_context, const ReplicationOptions& replication_options,
                                        LocalRequestHandler& handler)
@@ -31,7 +36,19 @@ ReplicaStatus ReplicationContext::get_node_status() const {
           .peak_sync_duration = wal.get_peak_sync_duration(),
           .resource_level = resource_level,
           .declines_leadership = slow_leader_hold_down.is_active(get_monotonic_time()),
-          .follower_latency = follower_latency};
+          .follower_latency = follower_latency,
+          .is_unreachable = is_unreachable};
+}
+
+void ReplicationContext::record_tick(Duration interval) {
+  const MonotonicTime now = get_monotonic_time();
+  const Duration gap = now - std::exchange(last_tick_time, now).value_or(now);
+  if (gap >= kMinStalledTickGap) last_stall_time = now;
+  stall_history.record_delay(gap - interval, now);
+}
+
+bool ReplicationContext::has_stalled_since(MonotonicTime time) const {
+  return last_stall_time >= time || (last_tick_time && get_monotonic_time() - *last_tick_time >= kMinStalledTickGap);
 }
 
 PartitionKey::PartitionKey(const NodeContext& node, PartitionId partition, Task on_change)

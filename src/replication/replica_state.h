@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/failover/hold_down_timer.h"
+#include "replication/failover/stall_history.h"
 #include "replication/log/disk_reserve.h"
 #include "replication/log/entry_store.h"
 #include "replication/replication_options.h"
@@ -16,8 +17,6 @@ namespace storylog {
 
 // An entry waits for the sync in progress and then for its own. The third allows for their variance.
 constexpr int kSyncsPerCommit = 3;
-// A leader asks for heartbeats once its keeper has received no peer's request for this long.
-constexpr Duration kHeartbeatInterval = 250ms;
 
 // Executes the requests that a keeper sends to itself, as it does those of its peers.
 class LocalRequestHandler {
@@ -58,18 +57,15 @@ struct ReplicationContext {
   }
   MonotonicTime get_monotonic_time() const { return node.runtime.get_monotonic_time(); }
 
-  // Call it for each ReplicateRequest and HeartbeatRequest. No keeper sends those to itself.
-  void record_peer_request() {
-    last_peer_request_time = get_monotonic_time();
-    is_unreachable = false;
-    missed_commit_time.reset();
-  }
+  // Call it at the start of each tick, whose timer has the period `interval`.
+  void record_tick(Duration interval);
+  // Returns whether this keeper's event loop has been paused or blocked noticeably since `time`.
+  bool has_stalled_since(MonotonicTime time) const;
   // Returns whether a leader has recently committed without this keeper, and no peer's request has arrived since.
   bool has_missed_commits() const {
     constexpr Duration kMaxAge = 10s;  // Bounds the delay of a failover that no other keeper can start.
     return missed_commit_time && get_monotonic_time() - *missed_commit_time < kMaxAge;
   }
-  Duration get_time_since_peer_request() const { return get_monotonic_time() - last_peer_request_time; }
 
   const NodeContext node;
   const ReplicationOptions options;
@@ -84,9 +80,11 @@ struct ReplicationContext {
   CallbackScope local_request_scope;
   MonotonicTime next_catch_up_time;
   bool is_stopping = false;
-  MonotonicTime last_peer_request_time = get_monotonic_time();
-  bool is_unreachable = false;  // The heartbeats for a leader have timed out, and no peer's request has arrived since.
-  std::optional<MonotonicTime> missed_commit_time;
+  bool is_unreachable = false;                      // See ReachabilityMonitor.
+  std::optional<MonotonicTime> missed_commit_time;  // Reset by each ReplicateRequest.
+  StallHistory stall_history{options, get_monotonic_time()};
+  std::optional<MonotonicTime> last_tick_time;
+  MonotonicTime last_stall_time = MonotonicTime::min();
   HoldDownTimer slow_leader_hold_down{std::min(options.leader_return_delay, HoldDownTimer::kMaxDuration)};
   // These are refreshed every FailureDetector::kCheckInterval.
   ResourceLevel resource_level = ResourceLevel::kNormal;
@@ -95,6 +93,7 @@ struct ReplicationContext {
   DiskReserve disk_reserve;
   bool is_cpu_saturated = false;
   Duration follower_latency{};
+  Duration announced_silence_timeout = options.failover_timeout;
 };
 
 // Keeps the newest known value of a partition's metadata key.

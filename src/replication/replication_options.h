@@ -21,7 +21,8 @@ struct ReplicationOptions {
 
   std::vector<Setting> list_settings() {
     return {
-        {"replication.failover_timeout", &failover_timeout, "Time without a commit after which a leader is replaced",
+        {"replication.failover_timeout", &failover_timeout,
+         "Time without a commit after which a leader is replaced; a silent one has 3/8 of it on steady machines",
          "10ms..1m"},
     };
   }

@@ -10,6 +10,7 @@
 #include "replication/failover/epoch_file.h"
 #include "replication/failover/membership.h"
 #include "replication/failover/missing_logs.h"
+#include "replication/failover/reachability_monitor.h"
 #include "replication/replica.h"
 #include "runtime/periodic_timer.h"
 
@@ -43,6 +44,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   void start_serving() {
     const NodeContext& node = context_.node;
     register_handlers(node.server);
+    reachability_.emplace(context_, [this] { return list_peers(); });
     assignments_.emplace(node.runtime, node.metadata, make_assignment_prefix(node.self.name),
                          [this](const PartitionRecord* previous, const PartitionRecord* current) {
                            // A removed replica stays removed until refresh_node_status sees room for its log.
@@ -69,6 +71,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   void check_copies(Problems& problems) {
     if (!tick_timer_) return;
     if (context_.is_stopping) problems.emplace_back("is stopping");
+    reachability_->report_problems(problems);
     for (auto& [partition, replica] : replicas_) {
       if (const Leader* leader = replica.find_leader()) leader->report_slow_members(problems);
       ReplicaState& state = replica.get_state();
@@ -88,8 +91,11 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
         return responder.send_error(make_error(ErrorCode::kNotFound, "{} has restarted since epoch {} began",
                                                context_.node.self.name, request.epoch));
       }
-      context_.record_peer_request();
+      context_.missed_commit_time.reset();
       responder.raise_connection_priority();
+      responder.set_close_handler([this] {
+        for (auto& [partition, replica] : replicas_) replica.handle_tick();
+      });
       get_replica(request.partition).handle_replicate(request, payloads, responder);
     });
     server.register_handler<ProbeRequest>([this](const ProbeRequest& request, const Responder<ProbeReply>& responder) {
@@ -115,7 +121,6 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
       Replica* replica = find_replica(request.version.record.id);
       if (replica != nullptr && check_cluster(request.version, ReplyChannel())) replica->handle_handover(request);
     });
-    server.register_handler<HeartbeatRequest>([this](const HeartbeatRequest&) { context_.record_peer_request(); });
     server.register_handler<FrequentClosesRequest>([this](const FrequentClosesRequest& request) {
       if (Replica* replica = find_replica(request.partition)) replica->handle_frequent_closes();
     });
@@ -178,6 +183,20 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     return replica;
   }
 
+  // A spare tests this keeper's address only while the members are too few.
+  std::vector<NodeEndpoint> list_peers() {
+    std::vector<NodeEndpoint> peers;
+    for (auto& [partition, replica] : replicas_) {
+      const PartitionRecord& record = replica.get_state().key.get_record();
+      for (const NodeEndpoint& keeper : list_eligible_keepers(record)) {
+        const bool is_needed = is_home(record, keeper.name) || !has_home_members(record);
+        if (is_needed && keeper.name != context_.node.self.name && !contains_node(peers, keeper.name))
+          peers.push_back(keeper);
+      }
+    }
+    return peers;
+  }
+
   uint64_t poll_missing_log_bytes() {
     uint64_t size_bytes = 0;
     for (const auto& [key, assignment] : assignments_->get_entries()) {
@@ -208,10 +227,15 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
       if (const Leader* leader = replica.find_leader())
         context_.follower_latency = std::max(context_.follower_latency, leader->get_latencies().get_follower_latency());
     }
+    const MonotonicTime now = context_.get_monotonic_time();
+    if (context_.is_cpu_saturated) context_.stall_history.record_delay(context_.options.failover_timeout / 2, now);
+    context_.announced_silence_timeout = context_.stall_history.get_silence_timeout(now, context_.follower_latency);
   }
 
   void handle_tick() {
+    context_.record_tick(FailureDetector::kCheckInterval);
     refresh_node_status();
+    reachability_->handle_tick();
     for (auto iterator = replicas_.begin(); iterator != replicas_.end();) {
       auto& [partition, replica] = *iterator;
       if (!replica.is_obsolete()) {
@@ -242,6 +266,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   // Keeps the epochs of a removed replica fenced against delayed requests.
   std::map<PartitionId, PartitionVersion> removed_versions_;
   std::optional<RecordCache<PartitionRecord>> assignments_;
+  std::optional<ReachabilityMonitor> reachability_;
   std::optional<PeriodicTimer> tick_timer_;
   Task on_stopped_;
   MonotonicTime shutdown_deadline_;

@@ -54,10 +54,11 @@ struct ReplicaStatus {
   ResourceLevel resource_level = ResourceLevel::kNormal;
   bool declines_leadership = false;  // The keeper was recently slow as a leader.
   Duration follower_latency{};       // The highest in the partitions that the keeper leads, or zero.
+  bool is_unreachable = false;       // New connections to the keeper fail.
 
   STORYLOG_FIELDS((1, incarnation), (2, disk), (3, revision), (4, is_stopping), (5, sync_delay), (6, durable_index),
                   (7, cluster_time), (8, peak_sync_duration), (9, resource_level), (10, declines_leadership),
-                  (11, follower_latency))
+                  (11, follower_latency), (115, is_unreachable))
 };
 
 // Sends entries to a member. The reply means that the member has synced the epoch's log through the last of them.
@@ -74,10 +75,10 @@ struct ReplicateRequest {
   std::vector<EntryHeader> entries;
   std::optional<PartitionVersion> version;  // Unless the member is known to have it.
   bool has_normal_peers = false;            // All other members are at ResourceLevel::kNormal.
-  bool needs_heartbeat = false;             // The leader asks for a HeartbeatRequest.
+  Duration silence_timeout{};               // The leader expects to send its next request well within this time.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, member), (4, base_index), (5, commit_index), (6, first_index),
-                  (7, entries), (8, version), (9, has_normal_peers), (10, needs_heartbeat))
+                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout))
 };
 
 struct ProbeReply {
@@ -179,11 +180,6 @@ struct FrequentClosesRequest {
   PartitionId partition;
 
   STORYLOG_FIELDS((1, partition))
-};
-
-// A notification. Its arrival proves to a leader that a peer can connect to it.
-struct HeartbeatRequest {
-  static constexpr MethodId kMethod = 26;
 };
 
 // A notification. The leader asks a follower to start a new epoch without a pre-vote.

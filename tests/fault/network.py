@@ -79,6 +79,20 @@ class PrivateNetwork:
         """Drops what the processes with CLIENT_GROUP_ID send to a node."""
         return self.keep_packets_dropped([f"meta skgid {CLIENT_GROUP_ID} tcp dport {get_port(self.cluster, name)}"])
 
+    def keep_incoming_packets_lost(self, name, percent=30):
+        """Drops a share of the packets of the connections that a node has accepted, in both directions."""
+        port = get_port(self.cluster, name)
+        matches = [f"tcp {end} {port} numgen random mod 100 < {percent}" for end in ("dport", "sport")]
+        return self.keep_packets_dropped(matches, hook="input")
+
+    def keep_new_connections_dropped(self, name):
+        return self.keep_packets_dropped([f"tcp dport {get_port(self.cluster, name)} tcp flags syn"], hook="input")
+
+    def keep_large_packets_dropped(self, name):
+        """Drops the packets above 1,400 bytes of the connections that a node has accepted."""
+        matches = [f"tcp {end} {get_port(self.cluster, name)} ip length > 1400" for end in ("dport", "sport")]
+        return self.keep_packets_dropped(matches, hook="input")
+
     def keep_replies_dropped(self, name):
         """Drops the data that a node sends on accepted connections. It still receives requests."""
         return self.keep_packets_dropped([f"tcp sport {get_port(self.cluster, name)} tcp flags psh"])
@@ -98,10 +112,10 @@ class PrivateNetwork:
             subprocess.run(["tc", "qdisc", "delete", "dev", "lo", "root"], check=True)
 
     @contextlib.contextmanager
-    def keep_packets_dropped(self, matches):
-        """Yields a function that returns whether a packet has been dropped."""
+    def keep_packets_dropped(self, matches, hook="output"):
+        """Yields a function that returns whether a packet has been dropped. A sender notices a drop at "output"."""
         rules = "".join(f"{match} counter name dropped drop\n" for match in matches)
-        chain = f"chain output {{\ntype filter hook output priority 0\n{rules}}}"
+        chain = f"chain {hook} {{\ntype filter hook {hook} priority 0\n{rules}}}"
         table = f"table inet faults {{\ncounter dropped {{}}\n{chain}\n}}\n"
         subprocess.run(["nft", "--file", "-"], input=table, text=True, check=True)
         try:

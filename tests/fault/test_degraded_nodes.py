@@ -1,5 +1,9 @@
 """A degraded node still answers. bench/run_degraded_nodes.py measures what these faults cost."""
 
+import os
+
+import pytest
+
 from fault.recorded_load import BUSIEST_STORY
 from support.waiting import wait_until
 
@@ -29,6 +33,18 @@ def test_leader_with_slow_link_gives_up_its_partition(run_under_load, network):
         leader = cluster.list_members(BUSIEST_STORY)[0]
         with network.keep_link_slow(leader):
             wait_until(lambda: cluster.wait_for_leader(BUSIEST_STORY) != leader)
+            load.wait_for_progress()
+
+
+@pytest.mark.parametrize("fault", ["incoming_packets_lost", "new_connections_dropped", "large_packets_dropped"])
+def test_leader_that_is_hard_to_reach_gives_up_its_partition(run_under_load, network, fault):
+    with run_under_load(network) as (cluster, load):
+        leader = cluster.list_members(BUSIEST_STORY)[0]
+        with getattr(network, f"keep_{fault}")(leader):
+            wait_until(lambda: "this keeper gives up its leadership: new connections" in cluster.read_log(leader))
+            wait_until(lambda: cluster.wait_for_leader(BUSIEST_STORY) != leader)
+            cluster.wait_for_problem(leader)
+            cluster.run_client_command("append", BUSIEST_STORY.replace("/", "-new/"), os.urandom(2000).hex())
             load.wait_for_progress()
 
 

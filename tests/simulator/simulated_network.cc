@@ -50,6 +50,7 @@ class SimulatedNetwork::Interface final : public Network {
 
 void SimulatedNetwork::heal_all() {
   cut_links_.clear();
+  blocked_attempts_.clear();
   isolated_machines_.clear();
   blocked_servers_.clear();
   self_blocked_machines_.clear();
@@ -106,6 +107,20 @@ Duration SimulatedNetwork::enqueue_packet(const std::string& source, const std::
   if (const uint64_t rate = link.faults.sent_bytes_per_second)
     link.idle_time += Duration(size_bytes * std::nano::den / rate);
   return link.idle_time - now + link.faults.delay + links_[target].faults.delay + links_[target].faults.receive_delay;
+}
+
+const LinkFaults& SimulatedNetwork::get_link_faults(const std::string& machine) const {
+  static constexpr LinkFaults kNoFaults;
+  const auto link = links_.find(machine);
+  return link == links_.end() ? kNoFaults : link->second.faults;
+}
+
+Duration SimulatedNetwork::draw_loss_delay(const std::string& machine, Duration first_timeout) {
+  const double probability = get_link_faults(machine).incoming_loss_probability;
+  Duration delay{};
+  while (probability > 0 && delay < 10s && scheduler_.get_random().draw_bool(probability))
+    delay = 2 * delay + first_timeout;
+  return delay;
 }
 
 Duration SimulatedNetwork::draw_latency() {

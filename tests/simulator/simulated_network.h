@@ -28,6 +28,10 @@ struct LinkFaults {
   Duration delay{};                    // Each way.
   uint64_t sent_bytes_per_second = 0;  // Zero is unlimited. All connections share one queue.
   Duration receive_delay{};            // Only towards the machine, in addition to `delay`.
+  // That a packet towards a listening port of the machine is lost. TCP repeats it after a timeout, which doubles.
+  double incoming_loss_probability = 0;
+  bool drops_connection_attempts = false;  // Towards the machine. Established connections continue.
+  size_t max_write_bytes = SIZE_MAX;       // Each way. A larger write blocks its connection, as a wrong MTU does.
 };
 
 // The network between all machines. An address is "MACHINE_NAME:PORT"; listen ignores the host that it is given.
@@ -50,6 +54,10 @@ class SimulatedNetwork {
   void block_incoming_connections(const std::string& machine) { blocked_servers_.insert(machine); }
   // Drops the packets from `machine` to its own address, as a NAT without hairpinning does.
   void block_self_connections(const std::string& machine) { self_blocked_machines_.insert(machine); }
+  // Drops the attempts of `source` to connect to `target`. Established connections continue.
+  void drop_connection_attempts(const std::string& source, const std::string& target) {
+    blocked_attempts_.emplace(source, target);
+  }
   void heal_all();
   bool is_reachable(const std::string& source, const std::string& target) const;
 
@@ -81,6 +89,10 @@ class SimulatedNetwork {
   // Returns the time that LinkFaults add to a packet.
   Duration enqueue_packet(const std::string& source, const std::string& target, size_t size_bytes);
 
+  const LinkFaults& get_link_faults(const std::string& machine) const;
+  // Returns how long retransmissions delay a packet towards a listening port of `machine`.
+  Duration draw_loss_delay(const std::string& machine, Duration first_timeout);
+
   struct Link {
     LinkFaults faults;
     Timestamp idle_time;  // When the send queue is empty.
@@ -95,6 +107,7 @@ class SimulatedNetwork {
   NetworkFaults faults_;
   std::map<std::string, Link> links_;
   std::set<std::pair<std::string, std::string>> cut_links_;
+  std::set<std::pair<std::string, std::string>> blocked_attempts_;
   std::set<std::string> isolated_machines_;
   std::set<std::string> blocked_servers_;
   std::set<std::string> self_blocked_machines_;

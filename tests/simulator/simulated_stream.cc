@@ -9,6 +9,9 @@ namespace {
 
 constexpr size_t kSocketBufferBytes = 256 * kKiB;
 constexpr DurationRange kRetransmissionDelay = {5ms, 50ms};
+// Linux's first retransmission timeouts.
+constexpr Duration kHandshakeTimeout = 1s;
+constexpr Duration kDataTimeout = 200ms;
 
 }  // namespace
 
@@ -45,7 +48,8 @@ SimulatedStream::SimulatedStream(SimulatedNetwork& network, const SimulatedLoop&
       server_request_count_(network.request_counts_[server_.machine]) {}
 
 std::unique_ptr<Connection> SimulatedStream::connect() {
-  scheduler_.schedule_task(network_.draw_latency(), [self = shared_from_this()] { self->find_listener(); });
+  const Duration latency = network_.draw_latency() + network_.draw_loss_delay(server_.machine, kHandshakeTimeout);
+  scheduler_.schedule_task(latency, [self = shared_from_this()] { self->find_listener(); });
   return std::make_unique<Handle>(shared_from_this(), client_);
 }
 
@@ -72,7 +76,8 @@ bool SimulatedStream::is_reachable(const Socket& target) {
 // The kernel completes the handshake, even for a paused process.
 void SimulatedStream::find_listener() {
   if (client_.is_closed || !client_.loop->is_alive || is_reset_) return;
-  if (!is_reachable(server_)) {
+  if (!is_reachable(server_) || network_.get_link_faults(server_.machine).drops_connection_attempts ||
+      network_.blocked_attempts_.contains({client_.machine, server_.machine})) {
     return scheduler_.schedule_task(scheduler_.get_random().draw_duration(kRetransmissionDelay),
                                     [self = shared_from_this()] { self->find_listener(); });
   }
@@ -108,8 +113,9 @@ void SimulatedStream::close_socket(Socket& socket, bool notify_peer) {
 
 void SimulatedStream::send_packet(Socket& target, PacketType type, std::string bytes) {
   target.incoming_bytes += bytes.size();
-  const Duration latency =
+  Duration latency =
       network_.draw_latency() + network_.enqueue_packet(get_peer(target).machine, target.machine, bytes.size());
+  if (&target == &server_) latency += network_.draw_loss_delay(target.machine, kDataTimeout);
   target.incoming_packets.push_back({type, scheduler_.get_time() + latency, std::move(bytes)});
   schedule_delivery(target);
 }
@@ -133,7 +139,10 @@ void SimulatedStream::schedule_delivery(Socket& target, Duration min_delay, cons
 void SimulatedStream::deliver_packet(Socket& target) {
   target.is_delivery_scheduled = false;
   if (!has_deliverable_packet(target)) return;
-  if (scheduler_.get_time() < stall_end_time_ || !is_reachable(target)) {
+  const bool is_too_large = target.incoming_packets.front().bytes.size() >
+                            std::min(network_.get_link_faults(client_.machine).max_write_bytes,
+                                     network_.get_link_faults(server_.machine).max_write_bytes);
+  if (scheduler_.get_time() < stall_end_time_ || !is_reachable(target) || is_too_large) {
     return schedule_delivery(target, scheduler_.get_random().draw_duration(kRetransmissionDelay));
   }
   if (!target.is_closed && target.loop->is_paused) return schedule_delivery(target, {}, target.loop);

@@ -1,60 +1,66 @@
 #pragma once
 
-#include <algorithm>
+#include <optional>
 
-#include "replication/failover/membership.h"
 #include "replication/replica_state.h"
 
 namespace storylog {
 
-// Decides when a replica starts a failover. It judges the leader by commits, not by heartbeats, and does not count
-// time during which this keeper itself was paused or its own disk stalled.
+// Decides when a replica starts a failover: when nothing has committed for `failover_timeout`, when the leader has sent
+// nothing for the shorter silence timeout, or when its connection has closed. It does not count time during which this
+// keeper itself was paused or its own disk stalled.
+//
+// A suspicion only starts a probe. A leader that answers it is judged by its commits alone.
 class FailureDetector {
  public:
   static constexpr Duration kCheckInterval = 20ms;
 
-  explicit FailureDetector(ReplicaState& state)
-      : state_(state),
-        last_check_time_(state.context.get_monotonic_time()),
-        silence_start_(last_check_time_ - state.context.options.failover_timeout) {}
+  explicit FailureDetector(ReplicaState& state);
 
-  // The probe waits this long for a silent leader, so it starts this long before `failover_timeout` has passed.
+  // The probe waits this long for a silent leader, so it starts this long before the timeout has passed.
   static Duration get_probe_duration(Duration failover_timeout) {
     return std::min<Duration>(failover_timeout / 10, 20ms);
   }
 
-  // Returns the time until the leader is suspected, which is not positive if it is. Call it every kCheckInterval.
-  Duration check_leader() {
-    const ReplicationContext& context = state_.context;
-    const Duration timeout = context.options.failover_timeout;
-    const MonotonicTime now = context.get_monotonic_time();
-    const Duration check_gap = now - std::exchange(last_check_time_, now);
-    if (check_gap > timeout / 2 || !context.is_available(context.get_node_status())) postpone_failover(timeout / 2);
-    if (state_.last_commit_time) silence_start_ = std::max(silence_start_, *state_.last_commit_time);
-    const auto rank = static_cast<int64_t>(get_candidate_rank(state_.key.get_record(), state_.get_node_name()));
-    // No story waits for a partition's first epoch, and a wrong first leader would stay for seconds.
-    const Duration rank_delay = state_.key.get_record().epochs.empty() ? 2 * timeout : timeout / 4;
-    return silence_start_ + timeout - get_probe_duration(timeout) + rank * rank_delay - now;
-  }
+  // Call it for each request whose entries the replica has accepted.
+  void record_entries(const ReplicateRequest& request, const ReplyChannel& channel);
+  // Returns the time until the leader is suspected, which is not positive if it is. Call it every kCheckInterval, and
+  // when a leader's connection has closed.
+  Duration check_leader();
 
   // The leader is not suspected during the next `delay`.
-  void postpone_failover(Duration delay) {
-    silence_start_ =
-        std::max(silence_start_, state_.context.get_monotonic_time() + delay - state_.context.options.failover_timeout);
-  }
+  void postpone_failover(Duration delay) { postponed_until_ = std::max(postponed_until_, get_time() + delay); }
+  void cancel_postponement();
+  // Postpones the failover after an attempt has ended.
+  void postpone_next_attempt();
 
-  void cancel_postponement() { silence_start_ = std::min(silence_start_, state_.context.get_monotonic_time()); }
-
-  // The pre-vote. Its timeout is shorter, because members learn of the last commit at slightly different times.
-  bool has_recent_commit() const {
-    return state_.last_commit_time && state_.context.get_monotonic_time() - *state_.last_commit_time <
-                                          state_.context.options.failover_timeout * 2 / 3;
-  }
+  // The pre-vote. Its timeouts are shorter, because members learn of the last commit at slightly different times.
+  bool has_working_leader() const;
 
  private:
+  // The connection on which the leader of `epoch` sends its entries.
+  struct LeaderLink {
+    Epoch epoch;
+    ReplyChannel channel;
+    Duration silence_timeout{};  // As the leader has announced it.
+    MonotonicTime entry_time;
+    MonotonicTime receive_time;  // Of any byte.
+    uint64_t received_bytes = 0;
+    std::optional<MonotonicTime> close_time;
+  };
+
+  MonotonicTime get_time() const { return state_.context.get_monotonic_time(); }
+  bool has_active_link() const;
+  void poll_link(Duration check_gap);
+  Duration get_silence_timeout() const;
+  // Returns when the leader last committed, or was transferring a large entry.
+  MonotonicTime get_progress_time() const;
+
   ReplicaState& state_;
   MonotonicTime last_check_time_;
-  MonotonicTime silence_start_;
+  MonotonicTime postponed_until_;
+  MonotonicTime transfer_time_ = MonotonicTime::min();
+  std::optional<LeaderLink> link_;
 };
 
 }  // namespace storylog

@@ -9,6 +9,7 @@
 #include "metadata/records.h"
 #include "replication/failover/failure_detector.h"
 #include "replication/failover/membership.h"
+#include "schema/reachability_messages.h"
 
 namespace storylog {
 namespace {
@@ -179,6 +180,29 @@ bool Reconfiguration::must_defer_to_peers() const {
          is_own_probe_unanswered();
 }
 
+// Like must_defer_to_peers, it waits for a bounded time: until the keeper of the next rank has had its turn.
+bool Reconfiguration::must_wait_for_address_test(bool can_proceed) {
+  ReplicationContext& context = state_.context;
+  const std::vector<EpochMember>& members = get_active_epoch(initial_version_.record).members;
+  if (cause_ != ReconfigurationCause::kLeaderSuspected || members.empty() ||
+      members.front().incarnation == context.node.self.incarnation)
+    return false;
+  const Duration timeout = context.is_unreachable ? kStepTimeout / 2 : context.options.failover_timeout * 3 / 4;
+  for (const auto& [node, reply] : probe_.get_peers()) {
+    if (address_test_ != AddressTest::kNotStarted || !reply || node.name == state_.get_node_name()) continue;
+    // A spare answers each probe without a leader, so its reply does not show that a failover is likely.
+    if (!can_proceed && find_member(get_active_epoch(initial_version_.record), node.name) == nullptr) continue;
+    address_test_ = AddressTest::kUnconfirmed;
+    context.control_rpc.call(node.address, TestAddressRequest{context.node.self.address, timeout}, timeout,
+                             scope_.bind([this](const Result<TestAddressReply>& test) {
+                               if (test && test->is_reachable) address_test_ = AddressTest::kPassed;
+                               state_.schedule_update();
+                             }));
+  }
+  const bool is_confirmed = address_test_ == AddressTest::kPassed && !context.is_unreachable;
+  return !is_confirmed && context.get_monotonic_time() - step_start_time_ < timeout;
+}
+
 // The probe starts before failover_timeout has passed, so a leader that answers but does not commit is judged again.
 void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
   if (reply.is_leader && reply.has_leader) state_.context.missed_commit_time = state_.context.get_monotonic_time();
@@ -190,6 +214,8 @@ void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
 void Reconfiguration::evaluate_probe() {
   if (state_.key.get_version().revision != initial_version_.revision)
     return abandon_attempt("the partition record changed");
+  if (cause_ == ReconfigurationCause::kLeaderSuspected && state_.last_commit_time > step_start_time_)
+    return abandon_attempt("the leader commits again");
   if (may_still_be_slow()) return abandon_attempt("this keeper's link may still be slow");
   const ReplicationContext& context = state_.context;
   FenceQuorum expected_quorum(initial_version_.record);
@@ -214,8 +240,12 @@ void Reconfiguration::evaluate_probe() {
     const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
     const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
     if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
-      available.push_back(
-          {{node, status.incarnation, status.disk}, reply->machine, should_exclude(node, status, probe_, state_)});
+      // An unreachable member keeps its copy for as long as its established connections work.
+      const bool is_member = find_member(get_active_epoch(initial_version_.record), node.name) != nullptr;
+      const bool is_useless = status.is_unreachable && (!is_member || cause_ == ReconfigurationCause::kFollowerFailed);
+      available.push_back({{node, status.incarnation, status.disk},
+                           reply->machine,
+                           is_useless || should_exclude(node, status, probe_, state_)});
     }
   }
   std::ranges::stable_sort(available, {}, &Candidate::is_fallback);
@@ -223,6 +253,7 @@ void Reconfiguration::evaluate_probe() {
   const Candidate leader{{{self.name, self.address}, self.incarnation, self.disk}, get_machine_id(self)};
   epoch_.members = select_members(initial_version_.record, leader, available);
   const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
+  if (must_wait_for_address_test(can_proceed) && can_proceed) return;
   const bool is_urgent = cause_ == ReconfigurationCause::kLeaderSuspected || cause_ == ReconfigurationCause::kHandover;
   if (!probe_.is_finished() &&
       !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
@@ -269,14 +300,30 @@ void Reconfiguration::claim_epoch() {
   }));
 }
 
+bool Reconfiguration::is_hard_to_reach(const NodeEndpoint& node) const {
+  return std::ranges::any_of(probe_.get_peers(), [&](const PeerProbe::Peer& peer) {
+    return peer.node.name == node.name && node.name != state_.get_node_name() &&
+           (!peer.reply || peer.reply->status.is_unreachable);
+  });
+}
+
 void Reconfiguration::send_fence(const NodeEndpoint& node) {
+  const bool is_preferred = !is_hard_to_reach(node);
   ++pending_fence_count_;
+  if (is_preferred) ++pending_preferred_fence_count_;
+  const auto on_reply = [this, node, is_preferred](const Result<FenceReply>& reply) {
+    --pending_fence_count_;
+    if (is_preferred) --pending_preferred_fence_count_;
+    if (reply && is_preferred) handle_fence_reply(node, *reply);
+    if (reply && !is_preferred) deferred_fence_replies_.emplace_back(node, *reply);
+    if (pending_preferred_fence_count_ == 0 && !quorum_.has_continuous_quorum()) {
+      for (const auto& [member, deferred_reply] : std::exchange(deferred_fence_replies_, {}))
+        handle_fence_reply(member, deferred_reply);
+    }
+    evaluate_fence_replies();
+  };
   state_.context.call_keeper(node, FenceRequest{state_.key.get_version()}, state_.context.options.failover_timeout * 2,
-                             scope_.bind([this, node](const Result<FenceReply>& reply) {
-                               --pending_fence_count_;
-                               if (reply) handle_fence_reply(node, *reply);
-                               evaluate_fence_replies();
-                             }));
+                             scope_.bind(on_reply));
 }
 
 void Reconfiguration::handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply) {
@@ -325,9 +372,10 @@ void Reconfiguration::fetch_carried_entries() {
   if (first_index > plan_.log_end) return state_.schedule_update();
   STORYLOG_COVER("replication.carry_over");
   const NodeEndpoint& source = *std::ranges::find(keepers_, plan_.source_name, &NodeEndpoint::name);
+  // The fence has just used this connection. A new one would cost a handshake, and the source may accept none.
   fetch_entries(
-      state_, source, get_active_epoch(initial_version_.record).number, first_index, plan_.log_end,
-      scope_.bind([this](const Result<FetchedEntries>& fetched) {
+      state_, state_.context.control_rpc, source, get_active_epoch(initial_version_.record).number, first_index,
+      plan_.log_end, scope_.bind([this](const Result<FetchedEntries>& fetched) {
         if (!fetched || fetched->entries.empty()) {
           STORYLOG_COVER("replication.carry_over_fetch_failed");
           return abandon_attempt(fmt::format("cannot fetch the uncommitted entries from {}", plan_.source_name));

@@ -52,6 +52,8 @@ class Reconfiguration {
  private:
   enum class Step { kProbe, kClaim, kFence, kFetch, kSalvage, kCarryOver, kRecord, kActivate, kFinished };
 
+  enum class AddressTest { kNotStarted, kUnconfirmed, kPassed };
+
   void enter_step(Step step);
   void fail_attempt(Error error);
   void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
@@ -65,10 +67,13 @@ class Reconfiguration {
   bool may_be_unreachable() const;
   // Returns whether this non-member still waits for a peer's claim, because it is exhausted or may be unreachable.
   bool must_defer_to_peers() const;
+  // Asks a peer to connect to this keeper. Returns whether that has not succeeded, and another keeper may still claim.
+  bool must_wait_for_address_test(bool can_proceed);
   void handle_confirmed_leader(const ProbeReply& reply);
   void evaluate_probe();
   void hand_over_to_home(const std::vector<Candidate>& available);
   void claim_epoch();
+  bool is_hard_to_reach(const NodeEndpoint& node) const;
   void send_fence(const NodeEndpoint& node);
   void handle_fence_reply(const NodeEndpoint& node, const FenceReply& reply);
   void read_commit_mark();
@@ -89,7 +94,11 @@ class Reconfiguration {
   PeerProbe probe_;
   FenceQuorum quorum_;
   std::optional<CommitMark> commit_mark_;  // Set once it has been read, even if there is none.
+  AddressTest address_test_ = AddressTest::kNotStarted;
   size_t pending_fence_count_ = 0;
+  // The entries of a member that is hard to reach may be impossible to fetch, so its reply counts only if it is needed.
+  size_t pending_preferred_fence_count_ = 0;
+  std::vector<std::pair<NodeEndpoint, FenceReply>> deferred_fence_replies_;
   size_t recorded_count_ = 0;
   Step step_ = Step::kProbe;
   MonotonicTime step_start_time_;

@@ -57,7 +57,7 @@ void FollowerStream::send_request(const std::vector<LogEntry>& entries) {
                            .first_index = entries.front().index,
                            .entries = std::move(batch.headers),
                            .has_normal_peers = has_normal_peers_,
-                           .needs_heartbeat = state_.context.get_time_since_peer_request() >= kHeartbeatInterval};
+                           .silence_timeout = state_.context.announced_silence_timeout};
   const PartitionVersion& version = state_.key.get_version();
   if (std::exchange(sent_revision_, version.revision) < version.revision) request.version = version;
   sent_index_ = entries.back().index;

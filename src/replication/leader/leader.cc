@@ -232,16 +232,14 @@ bool Leader::must_step_down() const {
          std::ranges::all_of(followers_, &FollowerStream::is_clock_ahead);
 }
 
-const EpochMember* Leader::find_follower_without_heartbeats() const {
-  const ReplicationContext& context = state_.context;
-  const Duration timeout = context.options.follower_timeout + context.options.failover_timeout;
-  if (context.get_time_since_peer_request() < timeout || context.is_cpu_saturated) return nullptr;
+const EpochMember* Leader::select_reachable_follower() const {
   std::vector<const EpochMember*> members;
   for (const auto& follower : followers_) {
-    if (follower->get_ready_duration() >= timeout) members.push_back(&follower->get_member());
+    if (follower->get_ready_duration() && !follower->get_status().is_unreachable)
+      members.push_back(&follower->get_member());
   }
   // The choice is random, because one of the followers may be unable to start an epoch.
-  return members.empty() ? nullptr : members[context.node.runtime.generate_random() % members.size()];
+  return members.empty() ? nullptr : members[state_.context.node.runtime.generate_random() % members.size()];
 }
 
 const EpochMember* Leader::select_successor() const {

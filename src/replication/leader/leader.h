@@ -57,9 +57,8 @@ class Leader {
   bool has_displaceable_follower() const;
   // Returns the follower that should take over now, or null.
   const EpochMember* select_successor() const;
-  // Returns a follower whose heartbeats are overdue although it has acknowledged entries without interruption, or null.
-  // It is null if any peer has reached this keeper meanwhile.
-  const EpochMember* find_follower_without_heartbeats() const;
+  // Returns any follower that is reachable and could take over now, or null.
+  const EpochMember* select_reachable_follower() const;
 
  private:
   bool may_displace_followers() const;

@@ -155,7 +155,14 @@ void FaultInjector::stall_connections(Host& host, Duration duration) {
 }
 
 void FaultInjector::degrade_link(Host& host, Duration duration) {
-  network_.set_link_faults(host.get_name(), {.delay = random_.draw_duration({10ms, 150ms})});
+  const Duration delay = random_.draw_duration({10ms, 150ms});
+  network_.set_link_faults(host.get_name(), random_.draw_choice<LinkFaults>({
+                                                {.delay = delay},
+                                                {.delay = delay},
+                                                {.incoming_loss_probability = 0.3},
+                                                {.drops_connection_attempts = true},
+                                                {.max_write_bytes = 1400},
+                                            }));
   schedule_healing(duration + 1s, [this, &host] { network_.set_link_faults(host.get_name(), {}); });
 }
 

@@ -1,6 +1,4 @@
 // A leader commits over outgoing connections, so commits do not prove that it can receive requests.
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -81,6 +79,16 @@ TEST_P(UnreachableLeaderTest, DoesNotTakeOverAfterItsRestart) {
   expect_no_new_epoch();
 }
 
+TEST_P(UnreachableLeaderTest, AFollowerThatCanOpenNoConnectionToTheLeaderDoesNotMoveIt) {
+  simulator_.get_network().drop_connection_attempts(get_name(1 + GetParam() % 2), get_name(0));
+  expect_no_new_epoch();
+}
+
+TEST_P(UnreachableLeaderTest, RareLossDoesNotMoveTheLeadership) {
+  simulator_.get_network().set_link_faults(get_name(0), {.incoming_loss_probability = 0.005});
+  expect_no_new_epoch();
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableLeaderTest, testing::Range(1, 9));
 
 // Keeper 1 accepts no packets, and there is no spare.
@@ -145,32 +153,27 @@ TEST_F(UnreachableOwnAddressTest, ADeadLeaderIsReplaced) {
 
 using RefusedConnectionsTest = PartitionFixture;
 
-// See journal/bugs/leader-without-incoming-connections.md.
-TEST_F(RefusedConnectionsTest, KnownIssueALeaderThatAcceptsNoNewConnectionIsReplaced) {
+TEST_F(RefusedConnectionsTest, ALeaderThatAcceptsNoNewConnectionIsReplaced) {
   simulator_.run_for(2s);
   // This closes the advertised port, and keeps the established connections.
   ASSERT_TRUE(nodes_[0].server->listen(get_name(0) + ":2"));
-  simulator_.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(0).is_leading()), "is_leading");
+  simulator_.run_for(1s);
+  EXPECT_FALSE(simulator_.run_until([&] { return get_keeper(0).is_leading(); }, 30s));
 }
 
-// See journal/bugs/leader-without-incoming-connections.md.
-TEST_F(RefusedConnectionsTest, KnownIssueALeaderWithoutIncomingConnectionsIsReplacedWithinOneSecond) {
+TEST_F(RefusedConnectionsTest, ALeaderWithoutIncomingConnectionsIsReplacedWithinOneSecond) {
   simulator_.run_for(2s);
   ASSERT_TRUE(get_keeper(0).is_leading());
   simulator_.get_network().block_incoming_connections(get_name(0));
-  const auto has_successor = [&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); };
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(simulator_.run_until(has_successor, 1s)), "has_successor");
-  EXPECT_TRUE(simulator_.run_until(has_successor, 2500ms));
+  EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); }, 1s));
 }
 
-// See journal/bugs/blocked-follower-takes-over.md.
-TEST_F(RefusedConnectionsTest, KnownIssueAFollowerThatAcceptsNoNewConnectionDoesNotTakeOver) {
+TEST_F(RefusedConnectionsTest, AFollowerThatAcceptsNoNewConnectionDoesNotTakeOver) {
   simulator_.run_for(2s);
   ASSERT_TRUE(nodes_[1].server->listen(get_name(1) + ":2"));
   get_process(0).pause();
-  ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); }, 5s));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(get_keeper(1).is_leading()), "is_leading");
+  ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(1).is_leading() || get_keeper(2).is_leading(); }, 350ms));
+  EXPECT_FALSE(get_keeper(1).is_leading());
 }
 
 }  // namespace

@@ -8,7 +8,11 @@
 namespace storylog {
 namespace {
 
+// A feed is hedged after half as much again as its recent gaps between updates, within these limits. The lower one is
+// about the time at which a silent leader's successor commits.
+constexpr Duration kMinHedgeDelay = 90ms;
 constexpr Duration kHedgeDelay = 140ms;
+constexpr Duration kUpdateGapDecayTime = 5s;
 // A keeper's time for a subscription, with a margin. Hedging a large feed too early would add to an overload.
 constexpr Duration kHedgeDelayPerSubscription = 5us;
 constexpr Duration kMinStallDuration = 100ms;
@@ -37,6 +41,7 @@ uint64_t PartitionFeed::add_subscription(SubscriptionTable::Subscriber& subscrib
   max_silence_ = std::min(call_.is_active() ? max_silence_ : kMaxSilence,
                           std::max(context.get_parameters().timeout / 2, 2 * kHedgeDelay));
   if (!call_.is_active()) {
+    peak_update_gap_ = kHedgeDelay * 2 / 3;
     progress_time_ = update_time_ = session_.get_runtime().get_monotonic_time();
     start_call();
   }
@@ -72,7 +77,8 @@ void PartitionFeed::close_feeds(const std::function<bool(uint64_t, const Replica
 void PartitionFeed::start_call() {
   for (auto& [id, feed] : feeds_) feed.is_attempt = false;
   const auto subscription_count = static_cast<int64_t>(table_.get_subscription_count());
-  call_.start_call(kHedgeDelay + subscription_count * kHedgeDelayPerSubscription, kCallTimeout, max_silence_);
+  const Duration hedge_delay = std::clamp(peak_update_gap_ * 3 / 2, kMinHedgeDelay, kHedgeDelay);
+  call_.start_call(hedge_delay + subscription_count * kHedgeDelayPerSubscription, kCallTimeout, max_silence_);
 }
 
 void PartitionFeed::send_attempt(const NodeEndpoint& node) {
@@ -120,7 +126,9 @@ bool PartitionFeed::take_change(FeedChange& change) {
 void PartitionFeed::handle_update(FeedUpdate update, SharedBytes attachment) {
   if (update.rejection) return end_feed(update.feed, update);
   call_.observe_reply(partition_, update);
-  update_time_ = session_.get_runtime().get_monotonic_time();
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  const Duration gap = std::min(now - std::exchange(update_time_, now), kHedgeDelay);
+  peak_update_gap_ = std::max(gap, peak_update_gap_ - peak_update_gap_ * gap.count() / kUpdateGapDecayTime.count());
   for (auto& [id, feed] : feeds_) {
     if (id == update.feed || update.released.empty()) continue;
     feed.removed_ids.insert(feed.removed_ids.end(), update.released.begin(), update.released.end());

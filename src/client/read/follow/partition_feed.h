@@ -61,6 +61,7 @@ class PartitionFeed final : private HedgedCall::Handler, private FollowStream::F
   Timestamp partition_clock_;  // The highest of any update.
   MonotonicTime progress_time_;
   MonotonicTime update_time_;
+  Duration peak_update_gap_{};
   Duration max_silence_{};  // After it, the reads ask the replicas themselves, to get an error within their timeouts.
 };
 
