@@ -32,7 +32,8 @@ struct TestAddressReply {
   STORYLOG_FIELDS((1, is_reachable), (2, has_stalled), (3, duration))
 };
 
-// Makes a keeper open a new connection to `address`, the sender's, and exchange an EchoRequest that exceeds any MTU.
+// Makes a keeper open a new connection to `address`, the sender's, and exchange an EchoRequest that exceeds an MTU of
+// 1,500.
 struct TestAddressRequest {
   static constexpr MethodId kMethod = 184;
   using Reply = TestAddressReply;

@@ -80,7 +80,6 @@ class FailoverLatencyTest : public testing::TestWithParam<int> {
       if (!story.append_times.empty())
         max_latency_ = std::max(max_latency_, simulator_.get_time() - story.append_times.front());
     }
-    std::cout << "max_time_to_final_ms=" << max_latency_ / 1ms << '\n';
     return max_latency_ / 1ms;
   }
 
@@ -134,7 +133,8 @@ TEST_P(FailoverLatencyTest, LeaderThatOnlyClientsReach) {
     simulator_.get_network().cut_link(kKeeper, peer);
     simulator_.get_network().cut_link(peer, kKeeper);
   }
-  EXPECT_LE(measure_time_to_final(4s), 150);
+  // The leader may send an idle reader its last progress up to 80 ms after the cut.
+  EXPECT_LE(measure_time_to_final(4s), 230);
 }
 
 TEST_P(FailoverLatencyTest, LeaderWithIncomingLoss) { expect_routing_around({.incoming_loss_probability = 0.3}); }

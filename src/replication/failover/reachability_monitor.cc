@@ -10,7 +10,8 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kPaddingBytes = 9216;  // More than a jumbo frame holds.
+// More than an Ethernet frame holds. With the 9 KB of a jumbo frame, the tests delayed failovers on slow links.
+constexpr size_t kPaddingBytes = 1600;
 constexpr Duration kTestInterval = 250ms;
 // After a failure, several peers test at once.
 constexpr Duration kFrequentTestInterval = 60ms;
@@ -68,6 +69,8 @@ void ReachabilityMonitor::request_test(const NodeEndpoint& peer) {
   const Duration stall_margin = stalls.get_silence_timeout(now) - stalls.get_min_timeout();
   const Duration timeout = std::min(
       kMinTestTimeout + stall_margin + kRoundTripsPerTest * std::ranges::min(round_trip_times_), kMaxTestTimeout);
+  // A failover then needs no handshake, and can use a peer that has ceased to accept connections.
+  context_.replicate_rpc.open_connection(peer.address);
   context_.control_rpc.call(peer.address, TestAddressRequest{context_.node.self.address, timeout}, timeout + 1s,
                             scope_.bind([=, this](const Result<TestAddressReply>& reply) {
                               if (reply) handle_test_reply(peer, *reply, now, timeout);

@@ -190,6 +190,7 @@ bool Reconfiguration::must_wait_for_address_test(bool can_proceed) {
   const Duration timeout = context.is_unreachable ? kStepTimeout / 2 : context.options.failover_timeout * 3 / 4;
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (address_test_ != AddressTest::kNotStarted || !reply || node.name == state_.get_node_name()) continue;
+    if (node.name == members.front().node.name && !probe_.is_finished()) continue;  // Its link may be the slow one.
     // A spare answers each probe without a leader, so its reply does not show that a failover is likely.
     if (!can_proceed && find_member(get_active_epoch(initial_version_.record), node.name) == nullptr) continue;
     address_test_ = AddressTest::kUnconfirmed;
@@ -240,9 +241,11 @@ void Reconfiguration::evaluate_probe() {
     const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
     const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
     if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
-      // An unreachable member keeps its copy for as long as its established connections work.
+      // In a planned change, an unreachable member keeps its copy for as long as its established connections work.
       const bool is_member = find_member(get_active_epoch(initial_version_.record), node.name) != nullptr;
-      const bool is_useless = status.is_unreachable && (!is_member || cause_ == ReconfigurationCause::kFollowerFailed);
+      const bool is_planned =
+          cause_ == ReconfigurationCause::kHandover || cause_ == ReconfigurationCause::kMembersDiffer;
+      const bool is_useless = status.is_unreachable && !(is_member && is_planned);
       available.push_back({{node, status.incarnation, status.disk},
                            reply->machine,
                            is_useless || should_exclude(node, status, probe_, state_)});
