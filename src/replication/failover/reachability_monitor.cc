@@ -27,6 +27,13 @@ constexpr size_t kMaxRunningTestCount = 256;
 
 }  // namespace
 
+bool is_conclusive_failure(const ReplicationContext& context, const TestAddressReply& reply, MonotonicTime send_time,
+                           Duration timeout) {
+  const Duration round_trip_time = context.get_monotonic_time() - send_time - reply.duration;
+  return !reply.is_reachable && !reply.has_stalled && !context.has_stalled_since(send_time) &&
+         !context.is_cpu_saturated && kRoundTripsPerTest * round_trip_time <= timeout;
+}
+
 ReachabilityMonitor::ReachabilityMonitor(ReplicationContext& context,
                                          std::function<std::vector<NodeEndpoint>()> list_peers)
     : context_(context), list_peers_(std::move(list_peers)) {
@@ -83,8 +90,7 @@ void ReachabilityMonitor::handle_test_reply(const NodeEndpoint& peer, const Test
   const Duration round_trip_time = std::max<Duration>(now - send_time - reply.duration, 0ns);
   round_trip_times_[reply_count_++ % round_trip_times_.size()] = round_trip_time;
   if (!reply.is_reachable) {
-    if (reply.has_stalled || context_.has_stalled_since(send_time) || kRoundTripsPerTest * round_trip_time > timeout)
-      return;
+    if (!is_conclusive_failure(context_, reply, send_time, timeout)) return;
     if (std::ranges::count(history_.list_failing_peers(), peer.name) == 0)
       frequent_tests_end_ = now + kFrequentTestsDuration;
   }

@@ -11,12 +11,16 @@
 
 namespace storylog {
 
+// Returns whether `reply`, which has just arrived, reports a failure that only the path to this keeper explains:
+// neither keeper was paused or overloaded, and the connection in the other direction was fast meanwhile.
+bool is_conclusive_failure(const ReplicationContext& context, const TestAddressReply& reply, MonotonicTime send_time,
+                           Duration timeout);
+
 // A leader commits over connections that it has opened, so its commits do not prove that clients can reach it. This
 // class has the keeper's peers connect to it as a new client would, and sets ReplicationContext::is_unreachable. It
 // also runs those tests for the peers.
 //
-// Only keepers take part, so no client can move a leader. A failure counts only if neither keeper was paused or
-// overloaded, and the connection in the other direction was fast meanwhile.
+// Only keepers take part, so no client can move a leader.
 class ReachabilityMonitor {
  public:
   // Registers the handlers. `list_peers` returns the other keepers of this keeper's partitions, each once.

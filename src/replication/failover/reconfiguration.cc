@@ -9,7 +9,7 @@
 #include "metadata/records.h"
 #include "replication/failover/failure_detector.h"
 #include "replication/failover/membership.h"
-#include "schema/reachability_messages.h"
+#include "replication/failover/reachability_monitor.h"
 
 namespace storylog {
 namespace {
@@ -187,21 +187,33 @@ bool Reconfiguration::must_wait_for_address_test(bool can_proceed) {
   if (cause_ != ReconfigurationCause::kLeaderSuspected || members.empty() ||
       members.front().incarnation == context.node.self.incarnation)
     return false;
-  const Duration timeout = context.is_unreachable ? kStepTimeout / 2 : context.options.failover_timeout * 3 / 4;
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (address_test_ != AddressTest::kNotStarted || !reply || node.name == state_.get_node_name()) continue;
     if (node.name == members.front().node.name && !probe_.is_finished()) continue;  // Its link may be the slow one.
     // A spare answers each probe without a leader, so its reply does not show that a failover is likely.
     if (!can_proceed && find_member(get_active_epoch(initial_version_.record), node.name) == nullptr) continue;
-    address_test_ = AddressTest::kUnconfirmed;
-    context.control_rpc.call(node.address, TestAddressRequest{context.node.self.address, timeout}, timeout,
-                             scope_.bind([this](const Result<TestAddressReply>& test) {
-                               if (test && test->is_reachable) address_test_ = AddressTest::kPassed;
-                               state_.schedule_update();
-                             }));
+    start_address_test(node);
   }
   const bool is_confirmed = address_test_ == AddressTest::kPassed && !context.is_unreachable;
-  return !is_confirmed && context.get_monotonic_time() - step_start_time_ < timeout;
+  return !is_confirmed && context.get_monotonic_time() - step_start_time_ < context.options.failover_timeout;
+}
+
+void Reconfiguration::start_address_test(const NodeEndpoint& tester) {
+  ReplicationContext& context = state_.context;
+  address_test_ = AddressTest::kUnconfirmed;
+  const TestAddressRequest request{context.node.self.address, context.options.failover_timeout * 3 / 4};
+  const auto on_reply = [=, this, send_time = context.get_monotonic_time()](const Result<TestAddressReply>& reply) {
+    if (!reply) return;
+    if (reply->is_reachable) address_test_ = AddressTest::kPassed;
+    // The leader may be committing without this keeper, so later attempts test its address themselves.
+    if (is_conclusive_failure(state_.context, *reply, send_time, request.timeout) &&
+        !state_.context.missed_commit_time) {
+      state_.context.missed_commit_time = state_.context.get_monotonic_time();
+      return abandon_attempt("a peer cannot connect to this keeper");
+    }
+    state_.schedule_update();
+  };
+  context.control_rpc.call(tester.address, request, kStepTimeout, scope_.bind(on_reply));
 }
 
 // The probe starts before failover_timeout has passed, so a leader that answers but does not commit is judged again.
@@ -212,12 +224,23 @@ void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
     abandon_attempt("a peer has a leader");
 }
 
-void Reconfiguration::evaluate_probe() {
-  if (state_.key.get_version().revision != initial_version_.revision)
-    return abandon_attempt("the partition record changed");
+// In a planned change, an unreachable member keeps its copy for as long as its established connections work.
+bool Reconfiguration::must_avoid_unreachable(const NodeEndpoint& node, const ReplicaStatus& status) const {
+  const bool is_member = find_member(get_active_epoch(initial_version_.record), node.name) != nullptr;
+  const bool is_planned = cause_ == ReconfigurationCause::kHandover || cause_ == ReconfigurationCause::kMembersDiffer;
+  return status.is_unreachable && !(is_member && is_planned);
+}
+
+std::optional<std::string> Reconfiguration::find_obsolescence_cause() const {
+  if (state_.key.get_version().revision != initial_version_.revision) return "the partition record changed";
   if (cause_ == ReconfigurationCause::kLeaderSuspected && state_.last_commit_time > step_start_time_)
-    return abandon_attempt("the leader commits again");
-  if (may_still_be_slow()) return abandon_attempt("this keeper's link may still be slow");
+    return "the leader commits again";
+  if (may_still_be_slow()) return "this keeper's link may still be slow";
+  return std::nullopt;
+}
+
+void Reconfiguration::evaluate_probe() {
+  if (std::optional<std::string> cause = find_obsolescence_cause()) return abandon_attempt(std::move(*cause));
   const ReplicationContext& context = state_.context;
   FenceQuorum expected_quorum(initial_version_.record);
   // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
@@ -241,14 +264,9 @@ void Reconfiguration::evaluate_probe() {
     const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
     const Duration probe_duration = context.get_monotonic_time() - step_start_time_;
     if (context.is_available(status) && clock_offset <= context.node.clock.get_max_offset() + probe_duration) {
-      // In a planned change, an unreachable member keeps its copy for as long as its established connections work.
-      const bool is_member = find_member(get_active_epoch(initial_version_.record), node.name) != nullptr;
-      const bool is_planned =
-          cause_ == ReconfigurationCause::kHandover || cause_ == ReconfigurationCause::kMembersDiffer;
-      const bool is_useless = status.is_unreachable && !(is_member && is_planned);
       available.push_back({{node, status.incarnation, status.disk},
                            reply->machine,
-                           is_useless || should_exclude(node, status, probe_, state_)});
+                           must_avoid_unreachable(node, status) || should_exclude(node, status, probe_, state_)});
     }
   }
   std::ranges::stable_sort(available, {}, &Candidate::is_fallback);

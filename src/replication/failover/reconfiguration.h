@@ -69,7 +69,10 @@ class Reconfiguration {
   bool must_defer_to_peers() const;
   // Asks a peer to connect to this keeper. Returns whether that has not succeeded, and another keeper may still claim.
   bool must_wait_for_address_test(bool can_proceed);
+  void start_address_test(const NodeEndpoint& tester);
   void handle_confirmed_leader(const ProbeReply& reply);
+  bool must_avoid_unreachable(const NodeEndpoint& node, const ReplicaStatus& status) const;
+  std::optional<std::string> find_obsolescence_cause() const;
   void evaluate_probe();
   void hand_over_to_home(const std::vector<Candidate>& available);
   void claim_epoch();
