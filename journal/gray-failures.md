@@ -27,6 +27,8 @@ any of the three faults took over 8 ms.
 
 - Echoes of 9,216 bytes, to exceed a jumbo frame, take 77 ms each on the 120 KB/s of `LowBandwidthLeader`. Three of its schedules then froze for 313 to 364 ms.
   With 1,600 bytes, a path whose MTU is above that but below the hosts' goes unnoticed unless commits stall.
+- The test's timeout grew with the silence timeout on unsteady machines. But lost packets delay a follower's entries too, so the timeout came to cover a
+  retransmission, and one detection took 2.3 s. It now grows only after the keeper's own event loop has stalled.
 - A follower that accepted no new connections no longer took over, but the other follower could then neither fetch its entries nor replicate to it, and the partition
   stayed fenced. The carry-over now uses the fence's connection, and peers open their replication connections in advance.
 

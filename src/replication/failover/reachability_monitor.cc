@@ -72,8 +72,7 @@ void ReachabilityMonitor::handle_tick() {
 
 void ReachabilityMonitor::request_test(const NodeEndpoint& peer) {
   const MonotonicTime now = context_.get_monotonic_time();
-  const StallHistory& stalls = context_.stall_history;
-  const Duration stall_margin = stalls.get_silence_timeout(now) - stalls.get_min_timeout();
+  const Duration stall_margin = context_.has_stalled_since(now - kMaxResultAge) ? kMinTestTimeout : 0ms;
   const Duration timeout = std::min(
       kMinTestTimeout + stall_margin + kRoundTripsPerTest * std::ranges::min(round_trip_times_), kMaxTestTimeout);
   // A failover then needs no handshake, and can use a peer that has ceased to accept connections.

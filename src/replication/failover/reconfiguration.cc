@@ -50,6 +50,10 @@ bool should_exclude(const NodeEndpoint& node, const ReplicaStatus& status, const
          may_displace_members(state.context.resource_level, std::ranges::any_of(probe.get_peers(), is_normal_member));
 }
 
+bool is_urgent(ReconfigurationCause cause) {
+  return cause == ReconfigurationCause::kLeaderSuspected || cause == ReconfigurationCause::kHandover;
+}
+
 // Returns how long an attempt waits for silent keepers once the others suffice.
 // A busy leader needs longer to answer, and a failover on slow disks takes far longer than this anyway.
 Duration get_probe_grace_period(const ReplicationContext& context) {
@@ -275,9 +279,8 @@ void Reconfiguration::evaluate_probe() {
   epoch_.members = select_members(initial_version_.record, leader, available);
   const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
   if (must_wait_for_address_test(can_proceed) && can_proceed) return;
-  const bool is_urgent = cause_ == ReconfigurationCause::kLeaderSuspected || cause_ == ReconfigurationCause::kHandover;
-  if (!probe_.is_finished() &&
-      !(can_proceed && is_urgent && context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
+  if (!probe_.is_finished() && !(can_proceed && is_urgent(cause_) &&
+                                 context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
     return;
   const bool needs_two_machines = initial_version_.record.failure_domain == FailureDomain::kMachine;
   if (needs_two_machines && epoch_.members.size() == 1 && available.size() > 1)

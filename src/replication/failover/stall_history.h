@@ -34,8 +34,6 @@ class StallHistory {
     return std::min(min_timeout_ + kDelayFactor * std::max(get_peak(now), latency), max_timeout_);
   }
 
-  Duration get_min_timeout() const { return min_timeout_; }
-
  private:
   static constexpr int kDelayFactor = 2;
   static constexpr Duration kHalfLife = std::chrono::seconds(4);
