@@ -163,7 +163,8 @@ bool Reconfiguration::is_own_probe_unanswered() const {
 }
 
 bool Reconfiguration::may_be_unreachable() const {
-  if (state_.context.is_unreachable && is_failover_by_non_member()) return true;
+  if (state_.context.is_unreachable && is_failover_by_non_member() && !initial_version_.record.epochs.empty())
+    return true;
   return cause_ == ReconfigurationCause::kLeaderSuspected && state_.context.has_missed_commits() &&
          is_own_probe_unanswered();
 }
