@@ -23,8 +23,8 @@ def make_error(status: int, code: str) -> Response:
     return status, f"<Error><Code>{code}</Code></Error>".encode(), {}
 
 
-def iterate_objects(bucket: Path, prefix: str, start_after: str, is_recursive: bool) -> Iterator[tuple[str, int]]:
-    """Yields keys and sizes in key order. `prefix` is empty or ends with a slash."""
+def iterate_objects(bucket: Path, prefix: str, start_after: str, is_recursive: bool) -> Iterator[tuple[str, str]]:
+    """Yields keys and their XML elements in key order. `prefix` is empty or ends with a slash."""
     try:
         entries = {prefix + entry.name + "/" * entry.is_dir(): entry for entry in os.scandir(bucket / prefix)}
     except FileNotFoundError:
@@ -32,8 +32,11 @@ def iterate_objects(bucket: Path, prefix: str, start_after: str, is_recursive: b
     for key in sorted(entries):
         if not key.endswith("/"):
             if key > start_after:
-                yield key, entries[key].stat().st_size
-        elif is_recursive and (key > start_after or start_after.startswith(key)):
+                yield key, f"<Contents><Key>{key}</Key><Size>{entries[key].stat().st_size}</Size></Contents>"
+        elif not is_recursive:
+            if key > start_after and any(iterate_objects(bucket, key, "", is_recursive=True)):
+                yield key, f"<CommonPrefixes><Prefix>{key}</Prefix></CommonPrefixes>"
+        elif key > start_after or start_after.startswith(key):
             yield from iterate_objects(bucket, key, start_after, is_recursive)
 
 
@@ -42,7 +45,7 @@ def list_objects(bucket: Path, query: dict[str, str]) -> Response:
     start_after = query.get("continuation-token") or query.get("start-after", "")
     iterator = iterate_objects(bucket, query.get("prefix", ""), start_after, "delimiter" not in query)
     objects = list(itertools.islice(iterator, limit + 1))
-    body = "".join(f"<Contents><Key>{key}</Key><Size>{size}</Size></Contents>" for key, size in objects[:limit])
+    body = "".join(element for _, element in objects[:limit])
     if len(objects) > limit:
         body += f"<NextContinuationToken>{objects[limit - 1][0]}</NextContinuationToken>"
     body += f"<IsTruncated>{str(len(objects) > limit).lower()}</IsTruncated>"

@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -47,10 +48,13 @@ Check = Callable[[HistoryCluster, argparse.Namespace], Iterator[Measurement]]
 def measure_command(cluster: HistoryCluster, delay_seconds: float, *arguments: str) -> dict[str, float]:
     """Requires that no node runs, so that all requests are the command's."""
     cluster.s3.start_interval(delay_seconds)
-    start_time = time.monotonic()
+    start_time, peak_kib = time.monotonic(), 0
     with tempfile.TemporaryFile() as output, subprocess.Popen([STORYLOG_BINARY, *arguments], stdout=output) as process:
-        _, wait_status, usage = os.wait4(process.pid, 0)
-        process.returncode = os.waitstatus_to_exitcode(wait_status)
+        # The maximum RSS that wait4 reports includes this process's memory from before the exec.
+        while process.poll() is None:
+            if match := re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
+                peak_kib = int(match[1])
+            time.sleep(0.005)
         if process.returncode != 0:
             output.seek(0)
             raise SystemExit(f"{arguments[:2]} exited with status {process.returncode}: {output.read()[-2000:]!r}")
@@ -58,7 +62,7 @@ def measure_command(cluster: HistoryCluster, delay_seconds: float, *arguments: s
     return {
         "seconds": seconds,
         "request_count": cluster.s3.start_interval(0).total(),
-        "peak_mib": usage.ru_maxrss >> 10,
+        "peak_mib": peak_kib >> 10,
     }
 
 

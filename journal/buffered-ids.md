@@ -14,12 +14,12 @@ The delay is at most half of `tiers.archive_grace`. So the segments of ids that 
 ## Results
 
 Two mergers took 10,000 events/s with random ids in 200 stories for 130 s. Both builds ran at the same time on a busy machine with ext4, and differed
-only in the limit of the buffer. The figures are CPU time in µs per event, for both mergers together.
+only in the limit of the buffer. The figures are CPU time in µs per event, for both mergers together, in three runs.
 
 | Build | Threads that write id files | Whole mergers |
 |---|---|---|
-| A file per segment | 7.4 | 19.2 |
-| Buffered | 0.9 | 11.8 |
+| A file per segment | 7.4, 9.1, 10.7 | 19.2, 20.0, 22.3 |
+| Buffered | 0.9, 1.2, 1.1 | 11.8, 11.7, 10.7 |
 
 The first row is far above the profile's, probably because other jobs were using the same file system.
 

@@ -26,3 +26,8 @@ Only the chosen options were built.
 
 A queued client no longer tries other mergers, even idle ones. Stories are spread over the mergers by rank, so that matters only if many
 agents read one story with different filters.
+
+## What failed
+
+At first every queued reply restarted the client's timeout. A read of an object that fails slowly, on a merger whose other archive reads succeed, would then
+have been retried forever. This was found by reading the code. Only the first attempt at each merger now restarts the timeout.

@@ -15,6 +15,18 @@ But a campaign's runs finish all the time, so after a year the events lie in tho
 
 Counts and numeric columns, which a summary of a story would need, are not built.
 
+## Results
+
+Two generated stories had a year of 9,400 packs each, with ten new runs a day, so `latest` returned 17,000 events of each. Eight clients asked three cold
+mergers, with 100 ms of S3 latency, on a busy machine. The runs alternated, and the rollups were moved out of the archive for the second row.
+
+| Archive | Seconds | GETs |
+|---|---|---|
+| With rollups | 2.1, 2.1, 1.4 | 128, 184, 128 |
+| Without | 47, 45, 48 | 17,040, 16,396, 16,977 |
+
+The rollups took 33 MB. That is a quarter of these packs of 7 KB, and would be 0.005% of packs of 32 MiB.
+
 ## Regions
 
 A pack of a story with 50 events/s joins about 150 segments, each with a few events of a rare kind. In time order, reading that kind takes either a request

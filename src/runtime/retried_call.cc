@@ -73,7 +73,11 @@ void RetriedCall::report_stall(const std::string& node_name) {
 
 void RetriedCall::report_progress(Duration hedge_delay) {
   const MonotonicTime now = runtime_.get_monotonic_time();
-  deadline_ = now + std::max(policy_.timeout, hedge_delay);
+  // Otherwise a request that always fails after some progress would never time out.
+  const auto is_first_attempt = [](const NodeAttempts& attempts) {
+    return attempts.pending_count == 1 && attempts.count == 1;
+  };
+  if (std::ranges::any_of(attempts_, is_first_attempt)) deadline_ = now + std::max(policy_.timeout, hedge_delay);
   min_hedge_time_ = now + hedge_delay;
 }
 

@@ -69,6 +69,27 @@ TEST_F(RetriedCallTest, TimesOutOnceAndThenAvoidsTheSilentNode) {
   EXPECT_THAT(attempts, ElementsAre("a", "b"));
 }
 
+TEST_F(RetriedCallTest, ProgressPostponesTheTimeoutAndTheHedge) {
+  call.start_call(kCopies);
+  for (int index = 0; index < 100; ++index) {
+    call.report_progress(1s);
+    simulator.run_for(500ms);
+  }
+  EXPECT_THAT(attempts, ElementsAre("a"));
+  EXPECT_THAT(failures, IsEmpty());
+  simulator.run_for(kCopies.timeout);
+  EXPECT_THAT(attempts, ElementsAre("a", "b", "c"));
+  EXPECT_THAT(failures, ElementsAre(ErrorCode::kUnavailable));
+}
+
+TEST_F(RetriedCallTest, TimesOutIfEveryAttemptFailsAfterSomeProgress) {
+  fail_all_nodes(ErrorCode::kUnavailable);
+  on_attempt = [this] { simulator.schedule_task(0us, call.get_scope().bind([this] { call.report_progress(1s); })); };
+  call.start_call(kCopies);
+  simulator.run_for(kCopies.timeout + 1s);
+  EXPECT_THAT(failures, ElementsAre(ErrorCode::kUnavailable));
+}
+
 TEST_F(RetriedCallTest, ReportsAnExpiredTimeoutLaterAndSendsNothing) {
   call.start_call({.timeout = 0s});
   EXPECT_THAT(failures, IsEmpty());
