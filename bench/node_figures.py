@@ -26,6 +26,7 @@ def read_thread_counters(pid: int) -> dict[str, float]:
             run_ns, wait_ns, _ = map(int, (thread / "schedstat").read_text().split())
             counters["run"] += run_ns / 1e9
             counters["wait"] += wait_ns / 1e9
+            counters[f"thread {thread.name}"] = (run_ns + wait_ns) / 1e9
     return counters
 
 
@@ -71,6 +72,8 @@ def format_node_figures(first: Sample, last: Sample) -> str:
             ticks[1000 * counters["keeper_tick_seconds"]] += 1
     keeper_rates = rates_by_role["keeper"]
     figures = [f"{role[:5]}={rates['run']:.1f}+{rates['wait']:.1f}" for role, rates in rates_by_role.items()]
+    client_threads = [rate for name, rate in rates_by_role["client"].items() if name.startswith("thread")]
+    figures.append(f"busiest-client={max(client_threads):.2f}")
     figures.append(f"loops={min(loop_utilizations):.2f}-{max(loop_utilizations):.2f}")
     figures.append("ticks=" + ",".join(f"{tick:g}x{count}" for tick, count in sorted(ticks.items())))
     for method in ("Append", "Replicate", "RegisterIds"):
