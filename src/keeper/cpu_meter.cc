@@ -36,7 +36,7 @@ double CpuMeter::get_utilization() const {
 }
 
 double CpuMeter::get_tick_utilization() const {
-  const double cpu_utilization = std::max(loop_utilization_ * kSaturatedMachineUtilization, machine_utilization_);
+  const double cpu_utilization = std::max(loop_utilization_, machine_utilization_ / kSaturatedMachineUtilization);
   return std::min(cpu_utilization + KeeperLoad::kStolenTimeWeight * stolen_share_, 1.0);
 }
 

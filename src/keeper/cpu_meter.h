@@ -25,7 +25,7 @@ class CpuMeter {
   double get_stolen_share() const { return stolen_share_; }
   // Returns the CPU utilization plus the weighted stolen share.
   double get_utilization() const;
-  // The same, with the event loop's share scaled so that a saturated loop equals a saturated machine.
+  // The same, with the machine's share scaled so that a saturated machine equals a saturated loop.
   double get_tick_utilization() const;
 
  private:

@@ -6,7 +6,6 @@
 
 #include "core/settings.h"
 #include "core/units.h"
-#include "keeper/tick_selector.h"
 #include "replication/replication_options.h"
 #include "schema/append_messages.h"
 #include "schema/story.h"
@@ -18,7 +17,9 @@ struct ClaimRecord;
 // Only tests change the fields that neither list_settings nor ServerOptions sets.
 struct KeeperOptions {
   ReplicationOptions replication;
-  keeper::TickThresholds tick_thresholds;
+  // 10ms saves CPU time below saturation, but raises the latency, so the default is 0. Set it if the keeper shares its
+  // cores with other work. See journal/tick-by-utilization.md.
+  Duration min_tick{};
   uint64_t index_bytes = 1088 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
   uint64_t claim_table_bytes = 256 * kMiB;  // Idle tables are evicted above it, and one story may use half.
@@ -40,6 +41,7 @@ struct KeeperOptions {
 
   std::vector<Setting> list_settings() {
     std::vector<Setting> settings = {
+        {"keeper.min_tick", &min_tick, "Shortest time for which writers collect events; 10ms trades latency for CPU time", "0s..20ms"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic",
          "100ms..1d"},
     };

@@ -156,7 +156,7 @@ void KeeperService::handle_append(AppendCall call) {
   const Result<size_t> event_count = validate_append_framing(call);
   if (!event_count) return call.responder.send_error(event_count.error());
   call.event_count = *event_count;
-  context_.tick_selector.count_request(call.event_count);
+  context_.tick_selector.count_append(call.request.writer, call.event_count);
   if (replica == nullptr) return send_rejection(call.responder, make_no_replica_rejection(call.request.partition));
   replica->handle_append(std::move(call));
 }
@@ -168,10 +168,12 @@ size_t KeeperService::compute_index_bytes() const {
 }
 
 KeeperLoad KeeperService::make_load_report() const {
-  KeeperLoad report{.loop_utilization = resource_monitor_.get_cpu_meter().get_loop_utilization(),
-                    .own_utilization = resource_monitor_.get_cpu_meter().get_own_utilization(),
-                    .cpu_utilization = resource_monitor_.get_cpu_meter().get_cpu_utilization(),
-                    .stolen_share = resource_monitor_.get_cpu_meter().get_stolen_share(),
+  const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
+  const double elastic_share = context_.tick_selector.compute_elastic_share();
+  KeeperLoad report{.loop_utilization = (1 - elastic_share) * cpu_meter.get_loop_utilization(),
+                    .own_utilization = (1 - elastic_share) * cpu_meter.get_own_utilization(),
+                    .cpu_utilization = cpu_meter.get_cpu_utilization() - elastic_share * cpu_meter.get_own_utilization(),
+                    .stolen_share = cpu_meter.get_stolen_share(),
                     .timer_delay = resource_monitor_.get_timer_delay(),
                     .wal_bytes = get_wal_bytes_(),
                     .index_bytes = compute_index_bytes(),
@@ -249,7 +251,7 @@ void KeeperService::release_trimmed_memory() {
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
   context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_tick_utilization());
-  context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
+  context_.node.keeper_statistics->tick = context_.tick_selector.get_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   release_trimmed_memory();
   update_back_pressure();

@@ -8,6 +8,7 @@
 #include "keeper/read/read_scheduler.h"
 #include "keeper/state/partition_state.h"
 #include "keeper/tick_selector.h"
+#include "keeper/tick_selector.h"
 #include "role/node_context.h"
 
 namespace storylog::keeper {
@@ -17,7 +18,7 @@ struct KeeperContext {
   NodeContext node;
   KeeperOptions options;
   Session& session;
-  TickSelector tick_selector{options.tick_thresholds};
+  TickSelector tick_selector{options.min_tick};
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
   QuotaEnforcer quotas;

@@ -102,8 +102,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   TickTime get_next_tick_time(Duration timeout) const {
     if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
     const MonotonicTime now = runtime_.get_monotonic_time();
-    const Timestamp cluster_time = session_.convert_to_cluster_time(now);
-    return now + (compute_next_tick(cluster_time, tick_) - cluster_time);
+    return now + compute_send_delay(session_.convert_to_cluster_time(now), tick_);
   }
 
   // Events that have not reached a sender wait for no tick.

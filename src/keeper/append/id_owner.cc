@@ -13,7 +13,6 @@ constexpr size_t kMaxWaitingCallCount = 8192;
 // with this many ids for each that needs a lookup therefore waits a short time for the lookups.
 constexpr size_t kMinIdsPerAwaitedLookup = 64;
 constexpr Duration kMaxDeferralDelay = 20ms;
-constexpr Duration kEntryLinger = 1ms;
 
 Result<void> validate_request(const RegisterIdsRequest& request) {
   const uint64_t id_count = request.id_counts.empty()
@@ -64,7 +63,7 @@ void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsRepl
   if (owner == nullptr) return;
   proposer_.separate_late_event(owner->record, call.request.range.end);
   const auto fingerprints = load_array<IdFingerprint>(call.request.fingerprints);
-  partition_.keeper.tick_selector.count_request(fingerprints.size());
+  partition_.keeper.tick_selector.count_registration(fingerprints.size());
   call.check.reserve_ids(fingerprints.size());
   for (const IdFingerprint fingerprint : fingerprints) call.check.add_id(*owner, fingerprint, std::nullopt);
   const IdStep step = call.check.start_check(*owner, {.expired_through = call.request.expired_through,
@@ -168,13 +167,6 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optio
   }
   const EntryTiming timing = call.request.waits_for_tick ? EntryTiming::kSharedTick : EntryTiming::kImmediate;
   proposer_.reply_after_commit(call.responder, std::move(reply), timing);
-  // An owner that is not busy waits only for the other shards' requests, which were sent at the same time.
-  if (call.request.waits_for_tick && partition_.keeper.tick_selector.get_tick() == kShortTick &&
-      !entry_timer_->is_pending()) {
-    entry_timer_->start(kEntryLinger, [this, index = partition_.log.get_next_index()] {
-      if (partition_.log.get_next_index() == index) proposer_.request_entry();
-    });
-  }
 }
 
 void IdOwner::handle_shard_end() {

@@ -42,7 +42,6 @@ class IdOwner {
   PartitionContext& partition_;
   Proposer& proposer_;
   std::list<Call> waiting_calls_;
-  std::unique_ptr<Timer> entry_timer_ = partition_.keeper.node.runtime.create_timer();
 };
 
 // The reply remains true if `state` is outdated.

@@ -26,13 +26,17 @@ uint32_t estimate_shard_count(const StoredShard& shard) {
 
 // All shards send just before a slot of the owner, which logs their registrations in one entry.
 struct SendSchedule {
-  Duration interval;   // Between the slots that are used, which include the late one.
+  Duration interval;   // Between the slots that are used.
   Duration slot_lead;  // The time that a request has to reach the owner.
 };
 
 SendSchedule select_send_schedule(Duration tick, uint32_t shard_count, Duration owner_latency) {
-  constexpr uint32_t kMaxShardCountForAllSlots = 8;
-  if (tick < kLongTick) return {shard_count <= kMaxShardCountForAllSlots ? kShortTick / 2 : kShortTick, 3500us};
+  if (tick < kLongTick) {
+    // This limits the owner to about 5,000 requests a second.
+    Duration interval = get_slot_interval(tick);
+    while (interval < shard_count * 200us) interval *= 2;
+    return {interval, 800us};
+  }
   if (owner_latency < kSlowOwnerLatency) return {kLongTick / 2, 2500us};
   return {kLongTick, 6ms};
 }
@@ -88,8 +92,7 @@ MonotonicTime IdRegistrar::choose_send_time(const Queue& queue, const StoredShar
   }
   const SendSchedule schedule =
       select_send_schedule(partition_.keeper.tick_selector.get_tick(), estimate_shard_count(shard), queue.latency);
-  const Timestamp shifted_time = partition_.keeper.node.clock.get_time() + kLateSlotLead + schedule.slot_lead;
-  return now + (compute_next_tick(shifted_time, schedule.interval) - shifted_time);
+  return now + compute_slot_delay(partition_.keeper.node.clock.get_time() + schedule.slot_lead, schedule.interval);
 }
 
 void IdRegistrar::flush_queue(QueueKey key) {

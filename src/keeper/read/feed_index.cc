@@ -97,9 +97,10 @@ void FeedIndex::erase_subscription(Subscription& subscription) {
 Duration FeedIndex::compute_page_interval(ShardId shard) const {
   constexpr Duration kOverloadedCloseDelay = kMaxPageInterval;
   const size_t reader_count = shards_.at(shard).subscription_count;
-  if (reader_count >= kMinSlowlyPacedReaderCount)
-    return close_delay_ > kOverloadedCloseDelay ? kMaxPageInterval : 2 * kLongTick;
-  return reader_count >= kMinPacedReaderCount ? kLongTick : 0ns;
+  if (reader_count < kMinPacedReaderCount) return 0ns;
+  if (reader_count >= kMinSlowlyPacedReaderCount && close_delay_ > kOverloadedCloseDelay) return kMaxPageInterval;
+  const Duration interval = std::max(partition_.keeper.tick_selector.get_tick(), kShortTick);
+  return reader_count >= kMinSlowlyPacedReaderCount ? 2 * interval : interval;
 }
 
 std::optional<StoredPage> FeedIndex::read_page(const StoredShard& shard,

@@ -13,36 +13,31 @@ constexpr Duration kMinEntryGap = 2ms;
 constexpr Duration kFrequentClosesDuration = 300ms;
 // While the cluster clock is slewed, the timer of a slot can expire just before it.
 constexpr Duration kSlotTolerance = 200us;
+constexpr Duration kMinCloseInterval = kShortTick / 2;
 
-enum class Slots { kMain, kMainAndLate };
-
-MonotonicTime find_next_slot(EntryPacer::Instant after, Duration tick, Slots slots) {
-  const Timestamp shifted_time = after.cluster_time + kLateSlotLead + tick / 2;
-  return after.monotonic_time +
-         (compute_next_tick(shifted_time, slots == Slots::kMain ? tick : tick / 2) - shifted_time);
+MonotonicTime find_next_slot(EntryPacer::Instant after, Duration interval) {
+  return after.monotonic_time + compute_slot_delay(after.cluster_time, interval);
 }
 
-// Registered appends become ready throughout a tick, and wait for a slot of every shard, so their slots stay close.
-MonotonicTime find_next_shared_slot(EntryPacer::Instant after, Duration tick) {
-  return find_next_slot(after, std::max(tick, kShortTick), Slots::kMainAndLate);
+// The main slot of the long tick is the first after the writers have sent their requests.
+MonotonicTime find_next_main_slot(EntryPacer::Instant after) {
+  return find_next_slot({after.monotonic_time, after.cluster_time + kLongTick / 2}, kLongTick);
 }
 
 }  // namespace
 
 void EntryPacer::set_tick(Duration tick) {
-  STORYLOG_CHECK(tick == 0ns || tick == kShortTick || tick == kLongTick, "tick={}", tick);
+  STORYLOG_CHECK(tick >= 0ns && tick <= kLongTick, "tick={}", tick);
   tick_ = tick;
 }
 
 void EntryPacer::request_entry(EntryTiming timing, Instant now) {
-  if (timing == EntryTiming::kImmediate || tick_ == 0ns) {
+  if (timing == EntryTiming::kImmediate) {
     ++immediate_request_count_;
     return;
   }
-  const bool is_shared = timing == EntryTiming::kSharedTick;
-  if (is_shared) shared_tick_end_ = now.monotonic_time + kFrequentClosesDuration;
-  if (requested_slot_ == MonotonicTime::max())
-    requested_slot_ = is_shared ? find_next_shared_slot(now, tick_) : find_next_slot(now, tick_, Slots::kMainAndLate);
+  if (timing == EntryTiming::kSharedTick) shared_tick_end_ = now.monotonic_time + kFrequentClosesDuration;
+  if (requested_slot_ == MonotonicTime::max()) requested_slot_ = find_next_slot(now, get_slot_interval(tick_));
 }
 
 void EntryPacer::request_frequent_closes(MonotonicTime now) { frequent_closes_end_ = now + kFrequentClosesDuration; }
@@ -56,9 +51,11 @@ void EntryPacer::record_entry(Instant now) {
 MonotonicTime EntryPacer::get_close_time() const {
   const auto& [entry_time, entry_cluster_time] = last_entry_;
   if (entry_time >= frequent_closes_end_) return entry_time + idle_interval_;
-  const bool is_shared = tick_ == 0ns || entry_time < shared_tick_end_;
+  // Registered appends become ready throughout a tick, and wait for a slot of every shard.
+  const bool uses_all_slots = tick_ < kLongTick || entry_time < shared_tick_end_;
   const Instant after{entry_time + kSlotTolerance, entry_cluster_time + kSlotTolerance};
-  return std::max(is_shared ? find_next_shared_slot(after, tick_) : find_next_slot(after, tick_, Slots::kMain),
+  return std::max(uses_all_slots ? find_next_slot(after, std::max(get_slot_interval(tick_), kMinCloseInterval))
+                                 : find_next_main_slot(after),
                   entry_time + kMinEntryGap);
 }
 

@@ -1,12 +1,12 @@
 #include "runtime/linux/event_loop.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
 #include <ctime>
 #include <iterator>
-#include <thread>
 
 #include "core/logging.h"
 #include "runtime/prefetch.h"
@@ -32,6 +32,10 @@ void control_epoll(const FileDescriptor& epoll, int operation, const FileDescrip
   epoll_event event{.events = events, .data = {.ptr = handler}};
   const int status = ::epoll_ctl(epoll.get(), operation, descriptor.get(), &event);
   STORYLOG_CHECK(status == 0, "epoll_ctl operation={}: {}", operation, describe_errno());
+}
+
+timespec convert_to_timespec(Duration duration) {
+  return {.tv_sec = duration / 1s, .tv_nsec = (duration % 1s).count()};
 }
 
 void prefetch_handler(const epoll_event& event) {
@@ -63,9 +67,9 @@ EventLoop::EventLoop()
     : epoll_descriptor_(require_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
       priority_epoll_descriptor_(require_descriptor(::epoll_create1(EPOLL_CLOEXEC))),
       timer_descriptor_(require_descriptor(::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC))),
-      wakeup_descriptor_(require_descriptor(::eventfd(0, EFD_CLOEXEC))),
+      wakeup_descriptor_(require_descriptor(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK))),
       wakeup_handler_([this](uint32_t) { collect_remote_tasks(); }) {
-  // Edge-triggered, so that neither descriptor has to be read.
+  // Edge-triggered, so that neither descriptor has to be read for this epoll.
   control_epoll(epoll_descriptor_, EPOLL_CTL_ADD, timer_descriptor_, EPOLLIN | EPOLLET, nullptr);
   watch_descriptor(wakeup_descriptor_, EPOLLIN | EPOLLET, wakeup_handler_);
 }
@@ -123,17 +127,27 @@ void EventLoop::unwatch_descriptor(const FileDescriptor& descriptor, EventHandle
 
 void EventLoop::add_priority(const FileDescriptor& descriptor, EventHandler& handler) {
   control_epoll(priority_epoll_descriptor_, EPOLL_CTL_ADD, descriptor, EPOLLIN, &handler);
+  ++priority_descriptor_count_;
 }
 
 void EventLoop::remove_priority(const FileDescriptor& descriptor) {
   control_epoll(priority_epoll_descriptor_, EPOLL_CTL_DEL, descriptor, 0, nullptr);
+  --priority_descriptor_count_;
 }
 
+// Descriptors with priority carry the steps of a commit, as do the timers and worker threads of such a loop. Each step
+// would add the delay to the commit's latency, so they end it.
 void EventLoop::delay_poll() {
   if (poll_interval_ == 0ns || !tasks_.empty()) return;
+  const bool has_priority = priority_descriptor_count_ > 0;
+  const MonotonicTime end_time =
+      has_priority && !timers_.empty() ? std::min(next_poll_time_, timers_.begin()->expiry_) : next_poll_time_;
   const MonotonicTime start_time = read_monotonic_clock();
-  if (next_poll_time_ <= start_time) return;
-  std::this_thread::sleep_for(next_poll_time_ - start_time);
+  if (end_time <= start_time) return;
+  std::array descriptors = {pollfd{.fd = priority_epoll_descriptor_.get(), .events = POLLIN},
+                            pollfd{.fd = wakeup_descriptor_.get(), .events = POLLIN}};
+  const timespec timeout = convert_to_timespec(end_time - start_time);
+  ::ppoll(descriptors.data(), has_priority ? descriptors.size() : 0, &timeout, nullptr);
   sleep_time_ += read_monotonic_clock() - start_time;
 }
 
@@ -144,8 +158,7 @@ bool EventLoop::prepare_sleep(MonotonicTime now) {
   const MonotonicTime expiry = timers_.begin()->expiry_;
   if (expiry <= now) return false;
   if (timer_descriptor_expiry_ <= now || expiry < timer_descriptor_expiry_) {
-    const Duration delay = expiry - now;
-    const itimerspec setting{.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()}};
+    const itimerspec setting{.it_value = convert_to_timespec(expiry - now)};
     ::timerfd_settime(timer_descriptor_.get(), 0, &setting, nullptr);
     timer_descriptor_expiry_ = expiry;
   }
@@ -209,6 +222,9 @@ void EventLoop::run_flush_tasks() {
 
 void EventLoop::collect_remote_tasks() {
   const std::lock_guard lock(remote_mutex_);
+  // delay_poll is level-triggered.
+  if (eventfd_t count = 0; poll_interval_ > 0ns && !remote_tasks_.empty())
+    ::eventfd_read(wakeup_descriptor_.get(), &count);
   std::move(remote_tasks_.begin(), remote_tasks_.end(), std::back_inserter(tasks_));
   remote_tasks_.clear();
 }

@@ -122,6 +122,7 @@ class EventLoop {
   const MonotonicTime start_time_ = read_monotonic_clock();
   Duration sleep_time_{};
   uint64_t socket_send_count_ = 0;
+  size_t priority_descriptor_count_ = 0;
   Duration poll_interval_{};
   MonotonicTime poll_time_;
   MonotonicTime next_poll_time_;

@@ -22,7 +22,7 @@ class LinuxRuntime final : public Runtime {
   void post_from_any_thread(Task task);
 
   // While events arrive concurrently, polls at most once per `interval`, which saves a wakeup per event.
-  // Under high load the interval doubles. Timers may be late by as much.
+  // Under high load the interval doubles. Timers may be late by as much, unless a connection has priority.
   void set_poll_interval(Duration interval);
   // Makes later worker pools run their jobs on the loop while they cannot start any thread.
   void allow_inline_jobs();
