@@ -21,11 +21,12 @@ class ArchivePlanner {
       : store_(store), options_(options), paths_(std::move(paths)) {}
 
   Result<std::unique_ptr<ArchiveScan>> plan_scan(const EventSelection& selection, const std::optional<TimeBound>& end,
-                                                 Timestamp wall_time) {
-    if (auto loaded = load_stories(wall_time); !loaded) return loaded.error();
+                                                 Timestamp wall_time, bool accepts_unverified_history) {
+    if (auto loaded = load_stories(accepts_unverified_history); !loaded) return loaded.error();
     if (auto resolved = resolve_range(end, wall_time); !resolved) return resolved.error();
     scan_ = std::make_unique<ArchiveScan>(store_, start_, end_, ArchiveScan::kDefaultBufferedBytes, selection,
                                           options_.skip_lost);
+    scan_->set_reloader(reloader_);
     for (const std::string& path : paths_) {
       if (auto added = add_story(stories_.at(path), /*is_named=*/true); !added) return added.error();
       if (!is_registry_path(path)) continue;
@@ -42,9 +43,11 @@ class ArchivePlanner {
   }
 
  private:
-  Result<void> load_stories(Timestamp wall_time) {
-    Result<ArchiveContent> content = load_archive_content(store_, wall_time, {paths_.begin(), paths_.end()});
+  Result<void> load_stories(bool accepts_unverified_history) {
+    const ContentRequest request{{paths_.begin(), paths_.end()}, {}, accepts_unverified_history};
+    Result<ArchiveContent> content = load_archive_content(store_, request);
     if (!content) return content.error();
+    reloader_ = std::make_shared<StoryReloader>(store_, request, content->mirror_position);
     known_through_ = content->known_through;
     unknown_ranges_ = std::move(content->unknown_ranges);
     for (ArchivedStory& story : content->stories) {
@@ -95,6 +98,7 @@ class ArchivePlanner {
   // Advances `applied_through` to the end of the registry, or to its next lost range.
   Result<void> apply_registry_entries(const ArchivedStory& registry, Timestamp& applied_through) {
     ArchiveScan scan(store_, applied_through, registry.catalog.merged_through);
+    scan.set_reloader(reloader_);
     scan.add_story(registry, applied_through, {}, registry.catalog.merged_through);
     for (Result<EventBatch> batch = EventBatch(); !batch->verdict;) {
       batch = scan.read_batch();
@@ -296,6 +300,7 @@ class ArchivePlanner {
   Timestamp known_through_;
   Timestamp start_;
   Timestamp end_;
+  std::shared_ptr<StoryReloader> reloader_;
   std::unique_ptr<ArchiveScan> scan_;
 };
 
@@ -303,7 +308,8 @@ class ArchivePlanner {
 
 Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, const std::vector<std::string>& sources,
                                                           const ReplayOptions& options,
-                                                          const std::optional<TimeBound>& end, Timestamp wall_time) {
+                                                          const std::optional<TimeBound>& end, Timestamp wall_time,
+                                                          bool accepts_unverified_history) {
   const ReadSpecification specification{
       .sources = sources,
       .start = options.start,
@@ -312,7 +318,7 @@ Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, co
       .selection = make_selection(options)};
   if (const Result<void> valid = validate_specification(specification); !valid) return valid.error();
   return ArchivePlanner(store, options, list_distinct_paths(sources))
-      .plan_scan(*specification.selection, end, wall_time);
+      .plan_scan(*specification.selection, end, wall_time, accepts_unverified_history);
 }
 
 }  // namespace storylog

@@ -1,6 +1,7 @@
 #include "merger/merger_directory.h"
 
-#include "metadata/machine.h"
+#include "metadata/merger_ranking.h"
+#include "metadata/placement.h"
 #include "schema/merger_messages.h"
 
 namespace storylog {
@@ -46,11 +47,12 @@ bool MergerDirectory::is_draining(DiskId disk) const {
   return merger != nullptr && merger->state == NodeState::kDraining;
 }
 
-bool MergerDirectory::share_machine(const std::vector<DiskId>& disks) const {
+bool MergerDirectory::share_failure_domain(const std::vector<DiskId>& disks) const {
   if (disks.size() != 2) return false;
   const NodeStatus* first = find_merger(disks.front());
   const NodeStatus* second = find_merger(disks.back());
-  return first != nullptr && second != nullptr && is_same_machine(first->node, second->node);
+  return first != nullptr && second != nullptr &&
+         storylog::share_failure_domain(get_failure_domain(), first->node, second->node);
 }
 
 bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
@@ -62,6 +64,11 @@ bool MergerDirectory::is_assigned_to_self(size_t task_index) const {
     ++live_count;
   }
   return live_count > 0 && task_index % live_count == own_rank;
+}
+
+bool MergerDirectory::is_first_in_rank(StoryId story) const {
+  const std::vector<NodeEndpoint> first = rank_mergers(story, listing_.mergers, 1);
+  return !first.empty() && first.front().name == context_.self.name;
 }
 
 std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerOperation operation) const {

@@ -1,22 +1,16 @@
 #include "metadata/machine.h"
 
-#include <algorithm>
-
 #include "core/hash.h"
 
 namespace storylog {
 
 MachineId get_machine_id(const NodeRecord& node) {
-  return {node.machine.empty() ? 0 : compute_hash64(node.machine), compute_hash64(node.boot_id)};
+  return {node.machine.empty() ? 0 : compute_hash64(node.machine), compute_hash64(node.boot_id),
+          node.zone.empty() ? 0 : compute_hash64(node.zone)};
 }
 
 bool is_same_machine(const NodeRecord& left, const NodeRecord& right) {
   return is_same_machine(get_machine_id(left), get_machine_id(right));
-}
-
-bool has_two_machines(const std::vector<MachineId>& machines) {
-  return std::ranges::any_of(machines,
-                             [&](const MachineId& machine) { return !is_same_machine(machine, machines.front()); });
 }
 
 std::string get_machine_name(const NodeRecord& node) {

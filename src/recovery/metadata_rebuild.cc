@@ -7,7 +7,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "metadata/keys.h"
-#include "metadata/machine.h"
+#include "metadata/placement.h"
 #include "metadata/unknown_time.h"
 #include "recovery/proven_expiry.h"
 #include "replication/failover/epoch_file.h"
@@ -130,15 +130,19 @@ class MetadataRebuild {
     });
   }
 
-  // A confirmed change is in the mirrors of two machines, or of the only one.
+  // A confirmed change is in the mirrors of two failure domains, or of the only one. Release 0.4.0 knew only machines.
   bool may_lack_both_copies() {
     const std::vector<NodeRecord> nodes = image_.list_records<NodeRecord>(kNodePrefix);
     std::vector<MachineId> lost_machines;
+    NodeRecordList records;
     for (const NodeRecord& node : nodes) {
+      records.push_back(&node);
       if (!input_.reports.contains(make_report_key(node.name, node.disk)))
         lost_machines.push_back(get_machine_id(node));
     }
-    return has_two_machines(lost_machines) ||
+    const bool has_old_node = std::ranges::count(nodes, ClusterVersion{0}, &NodeRecord::newest_version) > 0;
+    const FailureDomain domain = has_old_node ? FailureDomain::kMachine : select_failure_domain(records);
+    return has_two_failure_domains(domain, lost_machines) ||
            std::ranges::none_of(input_.reports, [](const auto& report) { return report.second.mirror.has_value(); });
   }
 
@@ -367,14 +371,16 @@ class MetadataRebuild {
           are_all_lost(story.shards) && std::ranges::all_of(story.handoffs, are_all_lost, &HandoffIntent::successors);
       logs = is_every_log_lost ? LogState::kLost : LogState::kPartlyLost;
     }
-    // The host's clock only decides which error a range gets whose files are already gone.
-    const Timestamp retention_cutoff = image_.compute_collectable_through(story, input_.wall_time);
+    const Timestamp retention_cutoff = image_.compute_expired_through(story);
     const CatalogVersion previous = image_.get_catalog_version(story.story.id);
     CatalogRecord record = rebuild_catalog_record(story.story.id, apply_trim_points(story.story.id, *previous.record),
                                                   input_.files, logs, retention_cutoff);
     for (const Extent& extent : record.extents) {
-      if (needs_confirmation(extent, *previous.record, logs)) unconfirmed_files_.insert(extent.file);
+      if (!extent.is_pack() && needs_confirmation(extent, *previous.record, logs))
+        unconfirmed_files_.emplace(extent.file, extent);
     }
+    for (const Extent& pack : list_unconfirmed_packs(story.story.id, *previous.record, record, input_.files, logs))
+      unconfirmed_files_.emplace(pack.file, pack);
     // Readers start where the story's record says that it has expired.
     const Timestamp expired_through = std::max(record.expired_through, record.ids_expired_through);
     if (!record.is_deleted() && expired_through > std::max(story.expired_through, story.story.created_at)) {
@@ -391,7 +397,7 @@ class MetadataRebuild {
   std::set<std::string> surviving_nodes_;  // They have reported the disk with which they are registered.
   std::set<PartitionId> lost_partitions_;
   Result<std::map<StoryId, Timestamp>> deletions_ = std::map<StoryId, Timestamp>();
-  std::set<SegmentFileId> unconfirmed_files_;
+  std::map<SegmentFileId, Extent> unconfirmed_files_;
   RecoveryPrecautions precautions_;
   Duration start_delay_{};
 };

@@ -29,11 +29,13 @@ struct ShardInheritance {
   Timestamp last_loss_at;
   Timestamp loss_accepted_at;
   std::optional<ClaimSummary> claims;
+  Duration max_id_lead{};
+  Timestamp unknown_id_lead_through;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
                   (6, ids_expired_through), (7, min_retention), (8, highest_bound), (16, is_window_narrow),
                   (20, lost_through), (21, accepted_loss_through), (22, lost_events_pending_at), (23, last_loss_at),
-                  (24, loss_accepted_at), (100, claims))
+                  (24, loss_accepted_at), (100, claims), (110, max_id_lead), (111, unknown_id_lead_through))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to
@@ -51,10 +53,9 @@ struct TransferShardRequest {
   std::string ids;                              // Encoded by append_id_entry.
   std::optional<ShardInheritance> inheritance;  // Set in the last request.
   std::vector<std::string> registrations;       // Encoded by encode_registration.
-  bool allows_forwarding = false;               // Set by Session::call_leader.
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, is_first), (5, skipped_ids_through), (6, ids),
-                  (7, inheritance), (8, registrations), (9, allows_forwarding))
+                  (7, inheritance), (8, registrations))
 };
 
 struct RestoreShardReply {

@@ -73,18 +73,7 @@ def replay_steps(story):
     return story.replay(kinds="step", wait=60, timeout=60).events
 
 
-@pytest.mark.parametrize(
-    "elapsed_seconds",
-    [
-        -3600,
-        pytest.param(
-            120,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="up to 1 min of wall time counts as running time"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("elapsed_seconds", [-3600, 120])
 def test_lost_object_of_a_stopped_cluster_does_not_count_as_expired(
     start_cluster, tmp_path, monkeypatch, elapsed_seconds
 ):
@@ -116,18 +105,24 @@ def test_lost_object_of_a_stopped_cluster_does_not_count_as_expired(
     assert [result.records[-1].get("error") for result in results] == ["DATA_LOSS"] * 3
 
 
-@pytest.mark.parametrize(
-    "clock_offset_seconds",
-    [
-        0,
-        pytest.param(
-            60,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the horizon assumes that an id leads its event by 50 ms"
-            ),
-        ),
-    ],
-)
+def test_object_that_was_collected_just_before_a_stop_is_no_loss(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SETTINGS)
+    archive_directory = cluster.directory / "archive"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.admin().create_story(STORY, retention=12)
+        created_at = client.admin().describe_story(STORY).summary.created_at
+        wait_until_chronicle_archived(cluster, "lab", created_at + 1)
+        registry_files = set(archive_directory.rglob("*.segments"))
+        append_events(client, STORY, 1)
+    wait_until(lambda: set(archive_directory.rglob("*.segments")) - registry_files)
+    story_files = set(archive_directory.rglob("*.segments")) - registry_files
+    wait_until(lambda: not any(path.exists() for path in story_files), timeout_seconds=180)
+    kill_all_nodes(cluster)
+    run_storylog("archive", "verify", f"--set=archive.directory={archive_directory}")
+    BackupLocation.in_directory(tmp_path / "backup", archive_directory).run_command("create")
+
+
+@pytest.mark.parametrize("clock_offset_seconds", [0, 60])
 def test_retry_of_a_dropped_generated_id_is_expired(start_cluster, tmp_path, clock_offset_seconds):
     cluster = start_cluster(settings=FAST_SETTINGS)
     with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -150,18 +145,7 @@ def test_retry_of_a_dropped_generated_id_is_expired(start_cluster, tmp_path, clo
     assert outcome == "expired"
 
 
-@pytest.mark.parametrize(
-    "has_dropped_ids",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a new log's horizon is 10 min before its creation"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_dropped_ids", [False, True])
 def test_spool_stores_an_event_that_is_newer_than_all_dropped_ids(cluster, tmp_path, has_dropped_ids):
     with storylog.connect(cluster.endpoint, timeout=60) as client:
         client.admin().create_story(STORY, retention=3600)
@@ -172,18 +156,7 @@ def test_spool_stores_an_event_that_is_newer_than_all_dropped_ids(cluster, tmp_p
         assert [event.payload for event in replay_steps(client.story(STORY))] == [b"last"], result.records
 
 
-@pytest.mark.parametrize(
-    "has_failed_flush",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="`spool flush` removes the attempt limit and sets no new one"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("has_failed_flush", [False, True])
 def test_spool_stores_a_backlog_that_no_sender_has_attempted(cluster, tmp_path, has_failed_flush):
     event_count = 1000
     with storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -200,3 +173,21 @@ def test_spool_stores_a_backlog_that_no_sender_has_attempted(cluster, tmp_path, 
         report = flush_spool(cluster, tmp_path / "spool").records[-1]
     # An unanswered sender attempts only the first 64 KiB.
     assert report["refused_count"] < event_count / 2
+
+
+def test_spool_without_a_header_stores_no_event_again_if_its_clock_is_ahead(cluster, tmp_path):
+    spool_directory = tmp_path / "spool"
+    program = """
+import os, sys, storylog
+writer = storylog.connect(sys.argv[1]).story("lab/run").writer(spool_directory=sys.argv[2])
+writer.append("first", kind="step", operation_id="step-0").result()
+os._exit(0)
+"""
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)} | make_clock_environment(3600)
+    subprocess.run([sys.executable, "-c", program, cluster.endpoint, spool_directory], env=environment, check=True)
+    (header,) = spool_directory.glob("*.spool")
+    header.write_bytes(b"")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        drop_operation_ids(client, STORY)
+        assert flush_spool(cluster, spool_directory).records[-1]["stored_count"] == 0
+        assert not replay_steps(client.story(STORY))

@@ -112,9 +112,8 @@ struct ResentIdTest : ExpiringIdTest {
   Timestamp lose_reply(std::string_view operation_id) {
     EXPECT_TRUE(call_append({}));
     SimulatedNetwork& network = simulator.get_network();
-    resending_writer.append_valid_event(
-        {kUnstamped, operation_id}, client::kNoIdHorizon, session.get_runtime().get_monotonic_time() + 100ms,
-        [](const AppendResult&) {}, true, std::nullopt);
+    resending_writer.append_valid_event({kUnstamped, operation_id}, client::kNoIdHorizon, 100ms,
+                                        [](const AppendResult&) {});
     for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) network.cut_link(keeper, "writer");
     simulator.run_until([&] { return retry_horizon.has_value(); });
     network.heal_all();
@@ -154,6 +153,23 @@ TEST_F(ResentIdTest, DroppedGeneratedIdIsExpired) {
   const AppendResult result = call_append({.operation_id = operation_id});
   ASSERT_FALSE(result);
   EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+}
+
+TEST_F(ResentIdTest, DroppedGeneratedIdFromAClockThatIsAheadIsExpiredAfterAHandoff) {
+  const std::string operation_id = format_generated_id({session.estimate_cluster_time() + 10min, WriterId{1}});
+  ASSERT_TRUE(call_append({.operation_id = operation_id}));
+  call_coordinator(ReshardStoryRequest{kStory, 3});
+  raise_id_floor();
+  const AppendResult result = call_append({.operation_id = operation_id});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kExpired);
+}
+
+TEST_F(ResentIdTest, NewGeneratedIdIsStoredAfterOneWithASmallLead) {
+  raise_id_floor();
+  const Timestamp now = session.estimate_cluster_time();
+  ASSERT_TRUE(call_append({.operation_id = format_generated_id({now + 200ms, WriterId{1}})}));
+  EXPECT_TRUE(call_append({.operation_id = format_generated_id({now, WriterId{1}})}));
 }
 
 TEST_F(ResentIdTest, OneRequestHasExpiredDuplicateAndNewEvents) {

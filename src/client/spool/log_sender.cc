@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kAttemptTimeout = 2min;
 constexpr Duration kRetryDelay = 250ms;
 constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
-// Until the cluster answers, more would only occupy memory.
+// Until the cluster answers, more would only occupy memory, and count as attempted.
 constexpr uint64_t kMaxProbeBytes = 64 * kKiB;
 
 // A user can replace credentials, raise a quota and upgrade, after which the same events are accepted in order.
@@ -15,16 +15,25 @@ bool needs_resend(ErrorCode code) {
          code == ErrorCode::kQuotaExceeded || code == ErrorCode::kIncompatibleVersion;
 }
 
+// Removes the events that start at or above `end_offset`, unless that would make a later read report damage again.
+void truncate_chunk(SpoolChunk& chunk, uint64_t end_offset) {
+  const auto first_removed = std::ranges::lower_bound(chunk.events, end_offset, {}, &SpooledEvent::start_offset);
+  if (chunk.damaged_bytes > 0 || first_removed == chunk.events.end()) return;
+  chunk.end_offset = first_removed->start_offset;
+  chunk.events.erase(first_removed, chunk.events.end());
+}
+
 }  // namespace
 
-LogSender::LogSender(Session& session, SpoolLog& log, SpoolObserver& observer, Task on_story_change)
+LogSender::LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer,
+                     Task on_story_change)
     : session_(session),
+      sync_pool_(sync_pool),
       log_(log),
       observer_(observer),
       on_story_change_(std::move(on_story_change)),
       read_offset_(log.get_sent_offset()),
       retry_range_(log.get_attempted_range()),
-      deadline_group_(kAttemptTimeout),
       retry_timer_(session.get_runtime().create_timer()) {}
 
 uint64_t LogSender::get_send_limit() const {
@@ -35,14 +44,13 @@ uint64_t LogSender::get_send_limit() const {
 }
 
 void LogSender::send_events() {
-  if (retry_timer_->is_pending()) return;
+  if (retry_timer_->is_pending() || stop_cause_ || has_story_changed_) return;
   const uint64_t send_limit = get_send_limit();
   // A fixed end keeps a fast writer from occupying the loop with small reads.
   const uint64_t end_offset = std::min(
       {log_.get_end_offset(), send_limit, log_.get_sent_offset() + (has_result_ ? kMaxPendingBytes : kMaxProbeBytes)});
   while (read_offset_ < end_offset) {
-    const auto deadline = deadline_group_.try_join(session_.get_runtime().get_monotonic_time(), !chunks_.empty());
-    if (!deadline) return;
+    if (!chunks_.empty() && writer_->holds_events()) return;  // A held event would count as attempted.
     Result<SpoolChunk> chunk = log_.read_chunk(read_offset_, send_limit);
     if (!chunk) return schedule_retry(chunk.error());
     if (chunk->damaged_bytes > 0) {
@@ -50,8 +58,9 @@ void LogSender::send_events() {
           ErrorCode::kDataLoss, "{} bytes after offset {} of {} are damaged or missing; see the *.damaged files",
           chunk->damaged_bytes, read_offset_, log_.get_header_path()));
     }
+    if (!has_result_) truncate_chunk(*chunk, end_offset);
     read_offset_ = chunk->end_offset;
-    send_chunk(std::move(*chunk), *deadline);
+    send_chunk(std::move(*chunk));
   }
 }
 
@@ -60,13 +69,15 @@ void LogSender::flush_events() {
   if (writer_) writer_->flush_events();
 }
 
-void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
+void LogSender::send_chunk(SpoolChunk chunk) {
   if (!writer_) {
-    const StoryWriterOptions options{.waits_for_tick = true,
+    const StoryWriterOptions options{.timeout = kAttemptTimeout,
+                                     .waits_for_tick = true,
+                                     .shares_deadline = true,
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,
-                                     .on_attempt = [this](Timestamp stamp) { record_attempt(stamp); },
+                                     .accept_attempt = [this](Timestamp stamp) { return accept_attempt(stamp); },
                                      .claim = log_.get_claim()};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
@@ -80,7 +91,6 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
       event.retry_horizon = std::min(event.retry_horizon, timestamp == kUnstamped ? pending.id_horizon : timestamp);
     }
   }
-  const TickTime tick_time = writer_->get_next_tick_time(kAttemptTimeout);
   for (size_t index = 0; index < pending.results.size(); ++index) {
     const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
       if (!result && !stop_cause_ && needs_resend(result.error().code))
@@ -90,15 +100,21 @@ void LogSender::send_chunk(SpoolChunk chunk, MonotonicTime deadline) {
       schedule_report();
     };
     const SpooledEvent& event = pending.chunk.events[index];
-    writer_->append_valid_event(event.view, event.retry_horizon, deadline, on_result, false, tick_time);
+    writer_->append_valid_event(event.view, event.retry_horizon, kAttemptTimeout, on_result);
   }
 }
 
 // The request may have events of any pending chunk.
-void LogSender::record_attempt(Timestamp lowest_stamp) {
+bool LogSender::accept_attempt(Timestamp lowest_stamp) {
   for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->id_horizon > lowest_stamp; ++chunk)
     chunk->id_horizon = lowest_stamp;
-  if (!chunks_.empty()) log_.record_attempt({read_offset_, chunks_.front().id_horizon});
+  if (chunks_.empty() || log_.record_attempt({read_offset_, chunks_.front().id_horizon})) return true;
+  if (std::exchange(is_syncing_, true)) return false;
+  sync_pool_.submit_job(log_.create_header_sync(), scope_.bind([this] {
+    is_syncing_ = false;
+    if (writer_) writer_->flush_events();
+  }));
+  return false;
 }
 
 // Returns the end of the last event that this or an earlier writer may have stored.

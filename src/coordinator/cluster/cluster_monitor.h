@@ -28,6 +28,9 @@ class ClusterMonitor {
   // Returns whether the records are loaded, and the first poll of every node has ended.
   bool is_loaded() const;
 
+  // Succeeds once the view has every record that was committed before the call, and every node's first poll has ended.
+  void refresh_view(const Callback<void>& callback);
+
   // Returns whether both registered nodes have answered a poll that was sent after both had registered.
   bool have_run_concurrently(const std::string& first_name, const std::string& second_name) const;
 
@@ -40,6 +43,7 @@ class ClusterMonitor {
   LoadModel& get_load_model();
   const std::vector<NodeStatus>& get_mergers() { return list_nodes(NodeRole::kMerger); }
   const std::vector<NodeStatus>& get_coordinators() { return list_nodes(NodeRole::kCoordinator); }
+  FailureDomain get_merger_failure_domain();
   // Like get_mergers, but one that only another coordinator reaches is live too. Clients and other nodes get this list,
   // so that one coordinator's bad link neither hides a merger from them nor makes them disagree.
   const std::vector<NodeStatus>& get_announced_mergers();
@@ -65,6 +69,7 @@ class ClusterMonitor {
   template <typename Request>
   void send_poll(NodeView& node, PollState& poll, const Request& request = {});
   void finish_poll(NodeView& node, PollState& poll, bool is_live);
+  void wait_for_first_polls(MonotonicTime call_time, const Callback<void>& callback);
   void query_coordinators();
   const std::vector<NodeStatus>& list_nodes(NodeRole role);
   void discard_derived_state();
@@ -78,9 +83,11 @@ class ClusterMonitor {
   std::optional<LoadModel> load_model_;
   std::map<NodeRole, std::vector<NodeStatus>> nodes_by_role_;
   std::optional<std::vector<NodeStatus>> announced_mergers_;
+  std::optional<FailureDomain> merger_failure_domain_;
   RecordCache<NodeRecord> nodes_;
   RecordCache<NodeStateRecord> node_states_;
   RecordCache<PartitionRecord> partitions_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog

@@ -37,8 +37,13 @@ AppendWorkload::Writer AppendWorkload::create_writer(const std::string& story) {
             .first;
     entry->second = std::min(entry->second, retry_horizon);
   };
-  const StoryWriterOptions options{
-      .is_ordered = random_.draw_bool(0.8), .waits_for_tick = random_.draw_bool(0.7), .on_failure = on_failure};
+  const bool is_ordered = random_.draw_bool(0.8);
+  const StoryWriterOptions options{.is_ordered = is_ordered,
+                                   .timeout = random_.draw_choice<Duration>({300ms, 2s, 10s}),
+                                   .waits_for_tick = random_.draw_bool(0.7),
+                                   .shares_deadline = is_ordered && random_.draw_bool(0.3),
+                                   .on_failure = on_failure,
+                                   .on_stop = [](const Error&) { STORYLOG_COVER("workload.writer_stopped"); }};
   return {.writer = std::make_unique<StoryWriter>(client_.session, story, options),
           .ordered_writer = options.is_ordered ? random_.draw_integer(1, UINT64_MAX) : 0};
 }
@@ -177,6 +182,7 @@ void AppendWorkload::send_append(AppendCall request, const std::string& payload,
   client_.state.payloads.push_back(payload);
   Writer& writer = racing_writer != nullptr ? *racing_writer : writers_.at(call.story);
   call.content.payload_hash = compute_hash64(payload);
+  call.has_passed_id = !call.operation_id.empty();
   call.ordered_writer = writer.ordered_writer;
   call.seen_through = client_.seen_through;
   if (writer.acknowledged_call_time != Timestamp{} &&
@@ -210,9 +216,8 @@ void AppendWorkload::submit_call(size_t call_index, std::optional<Timestamp> id_
     if (!result && result.error().code == ErrorCode::kOutcomeUnknown && random_.draw_bool(0.7))
       schedule_resend(call_index, writer);
   };
-  writer.writer->append_valid_event(client::make_event_view(event), client::get_retry_horizon(event),
-                                    client_.session.get_runtime().get_monotonic_time() + timeout, on_result,
-                                    /*reports_failure=*/true, writer.writer->get_next_tick_time(timeout));
+  writer.writer->append_valid_event(client::make_event_view(event), client::get_retry_horizon(event), timeout,
+                                    on_result);
 }
 
 // The longer delays exceed a short retention.
@@ -222,13 +227,15 @@ void AppendWorkload::schedule_resend(size_t call_index, Writer& writer) {
     AppendCall& call = history_.appends[call_index];
     call.is_resent = true;
     call.ordered_writer = 0;  // The writer's later events were not held back.
-    submit_call(call_index, retry_horizons_.at({call.operation_id, call.content.payload_hash}), writer);
+    call.resend_horizon = retry_horizons_.at({call.operation_id, call.content.payload_hash});
+    submit_call(call_index, call.resend_horizon, writer);
   });
 }
 
 void AppendWorkload::record_result(AppendCall& call, const AppendResult& result) {
   if (call.is_resent && !result) {
     call.resend_error = result.error();
+    call.resend_return_time = client_.simulator.get_time();
     STORYLOG_LOG(kDebug, "resend story={} id={} failed: {}", call.story, call.operation_id, *call.resend_error);
     return;
   }

@@ -8,6 +8,7 @@
 #include "metadata/unknown_time.h"
 #include "recovery/archive_verification.h"
 #include "recovery/metadata_rebuild.h"
+#include "recovery/pack_search.h"
 #include "simulator/simulator.h"
 #include "storage/id_file/id_location.h"
 #include "storage/segment/segment_writer.h"
@@ -90,6 +91,11 @@ class BackupContentTest : public testing::Test {
       const auto tables = read_archive_tables(store_, index);
       for (const SegmentFileTable& table : *tables) input.files.add_file(table);
     }
+    const Result<std::vector<StoryId>> stories = list_pack_stories(store_);
+    for (const StoryId story : *stories) {
+      const Result<StoryPacks> packs = find_story_packs(store_, story, *image_.get_catalog_version(story).record);
+      for (const ArchivedTable& table : packs->tables) input.files.add_archived_file(table);
+    }
     return MetadataImage(rebuild_metadata(std::move(input), &store_)->values);
   }
 
@@ -98,7 +104,7 @@ class BackupContentTest : public testing::Test {
     MetadataImage restored = restore_backup();
     EXPECT_EQ(restored.find_record<StoryRecord>(make_story_key(story.path)).value().story.id, story.id);
     EXPECT_EQ(restored.get_catalog_version(story.id).record->extents, extents);
-    const std::vector<ArchivedStory> stories = load_archive_content(store_, make_time(100))->stories;
+    const std::vector<ArchivedStory> stories = load_archive_content(store_)->stories;
     const auto archived =
         std::ranges::find(stories, story.id, [](const ArchivedStory& other) { return other.record.story.id; });
     ASSERT_NE(archived, stories.end());
@@ -114,7 +120,7 @@ class BackupContentTest : public testing::Test {
 
   std::vector<std::string> list_lost_keys() {
     store_metadata();
-    const Result<ArchiveVerification> report = verify_archive(store_, make_time(100));
+    const Result<ArchiveVerification> report = verify_archive(store_);
     std::vector<std::string> keys;
     for (const ArchiveLoss& loss : report->losses) keys.push_back(loss.object_key.value_or(""));
     return keys;

@@ -35,6 +35,14 @@ class TierCluster : public testing::Test {
   std::optional<ErrorCode> get_replay_error(std::optional<Tier> tier = std::nullopt);
 
   CatalogRecord get_catalog_record();
+  // The keepers can then confirm no cached layout.
+  void cut_keepers_from_metadata() {
+    for (const Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kKeeper) continue;
+      simulator_.get_network().cut_link(host.get_name(), SimulatedMetadata::kMachineName);
+      simulator_.get_network().cut_link(host.get_name(), "coordinator-0");
+    }
+  }
   // Returns once the events are published and the keepers have trimmed them.
   void wait_until_merged();
   // Returns once the events are in the archive and the mergers have removed their files.

@@ -215,12 +215,15 @@ void ReadPlanner::refresh_layouts() {
   while (next_refresh_index_ < layout_count && refresh_count_ < ReadUsage::kMaxRequestCount) {
     const size_t index = next_refresh_index_++;
     ++refresh_count_;
-    start_layout_refresh(session_, get_layout(index),
+    start_layout_refresh(session_, get_layout(index), plan_.parameters.timeout,
                          refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
   }
 }
 
 void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& reply) {
+  // A late reply must not use up the time that the range has to close.
+  if (specification_.wait)
+    plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
   if (is_unanswered(reply)) return abandon_refresh();
   --refresh_count_;
   // A read of an empty range may send no other request that checks the token.
