@@ -9,7 +9,7 @@ namespace {
 
 constexpr double kMaxUsableCoreCount = 4;  // A keeper gains nothing from further idle cores.
 constexpr double kMaxCoresPerLoop = 8;     // The machine's CPU time for each second of the event loop's.
-// A small machine is saturated at this utilization, because a keeper's work does not spread evenly over its cores.
+// A few cores are saturated at this utilization, because a keeper's work does not spread evenly over them.
 constexpr double kSaturatedMachineUtilization = 0.7;
 
 void update_average(double& average, double sample) { average = (average + std::clamp(sample, 0.0, 1.0)) / 2; }
@@ -36,7 +36,8 @@ double CpuMeter::get_utilization() const {
 }
 
 double CpuMeter::get_tick_utilization() const {
-  const double cpu_utilization = std::max(loop_utilization_, machine_utilization_ / kSaturatedMachineUtilization);
+  const double saturated_utilization = core_count_ < 1.5 ? 1 : kSaturatedMachineUtilization;
+  const double cpu_utilization = std::max(loop_utilization_, machine_utilization_ / saturated_utilization);
   return std::min(cpu_utilization + KeeperLoad::kStolenTimeWeight * stolen_share_, 1.0);
 }
 

@@ -259,7 +259,7 @@ void KeeperService::release_trimmed_memory() {
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
   context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_tick_utilization());
-  context_.node.keeper_statistics->tick = context_.tick_selector.get_tick();
+  context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   release_trimmed_memory();
   update_back_pressure();

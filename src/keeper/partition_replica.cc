@@ -38,6 +38,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
     const Duration commit_latency = partition_.keeper.node.clock.get_time() - entry.clock;
     leadership_->load_meter.count_commit(commit_latency);
     partition_.keeper.append_scheduler.count_commit(commit_latency);
+    partition_.keeper.tick_selector.count_commit(commit_latency);
   }
   reader_.handle_applied_entry(previous_clock);
   feed_index_.handle_applied_entry(reader_.get_close_delay());

@@ -11,24 +11,29 @@
 namespace storylog::keeper {
 namespace {
 
+// journal/tick-by-utilization.md has the measurements behind these values.
 constexpr Duration kSmoothingTime = 400ms;
-constexpr double kUtilizationMargin = 0.08;  // A shorter tick must leave this much below its limit.
-// If a shorter tick lasts less than kStableDuration, the prediction was wrong, and the delay of the next try doubles.
+constexpr double kMaxIdleWorkRate = 500;
+constexpr double kLowerLevelMargin = 0.1;
+// The shortest slots gain little if a commit takes longer, and their syncs delay the other users of the disk.
+constexpr Duration kMaxFastCommitLatency = 3ms;
+// If a lower level lasts less than kStableDuration, the prediction was wrong, and the delay of the next try doubles.
 constexpr Duration kMinLevelDuration = 500ms;
 constexpr Duration kMaxLevelDuration = 32s;
 constexpr Duration kStableDuration = 2s;
 
-// See journal/tick-by-utilization.md.
 constexpr double kWorkPerRequest = 4;
 constexpr double kWorkPerEntry = 60;
+constexpr double kWorkPerRegisteredId = 0.25;
 constexpr size_t kMinLargeRequestEventCount = 32;
 
 double convert_to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
 }  // namespace
 
-TickSelector::TickSelector(Duration min_tick) : min_level_duration_(kMinLevelDuration) {
-  while (min_level_index_ + 1 < kLevels.size() && kLevels.at(min_level_index_).tick < min_tick) ++min_level_index_;
+TickSelector::TickSelector(Duration min_writer_tick) : may_be_idle_(min_writer_tick == 0ns), min_level_duration_(kMinLevelDuration) {
+  while (min_level_index_ + 1 < kLevels.size() && kLevels.at(min_level_index_).writer_tick < min_writer_tick)
+    ++min_level_index_;
   level_index_ = min_level_index_;
 }
 
@@ -42,58 +47,89 @@ void TickSelector::count_append(WriterId writer, size_t event_count) {
   writer_hashes_.set(compute_hash64(view_bytes(writer)) % writer_hashes_.size());
 }
 
-double TickSelector::predict_request_rate(Duration tick) const {
-  const double events_per_writer = rates_.events / std::max(writer_count_, 1.0);
+void TickSelector::count_registration(size_t id_count) {
+  counts_.other_work += kWorkPerRequest + kWorkPerRegisteredId * static_cast<double>(id_count);
+}
+
+void TickSelector::count_commit(Duration latency) {
+  ++counts_.commits;
+  // The limit keeps one stall from deciding the mean.
+  counts_.commit_seconds += convert_to_seconds(std::clamp(latency, 0ns, 2 * kMaxFastCommitLatency));
+}
+
+// An event of a split story waits for two commits and for all shards anyway, and each of its requests costs more.
+Duration TickSelector::get_writer_tick(bool is_story_split) const {
+  constexpr double kMinBatchedWriterRate = 80;  // From here, kShortTick saves almost half of the requests.
+  if (is_idle_) return 0ns;
+  const bool saves_requests = is_story_split && compute_writer_rate() >= kMinBatchedWriterRate;
+  return std::max(get_level().writer_tick, saves_requests ? kShortTick : 0ns);
+}
+
+double TickSelector::predict_request_rate(const Level& level) const {
   // A request has its first event, and those that follow within a tick.
-  const auto predict_size = [&](Duration other) { return 1 + events_per_writer * convert_to_seconds(other); };
-  return std::min(rates_.requests * predict_size(get_tick()) / predict_size(tick), rates_.events);
-}
-
-double TickSelector::predict_work_ratio(Duration tick) const {
-  const auto predict_work = [this](Duration other) {
-    return kWorkPerRequest * predict_request_rate(other) + rates_.events + rates_.other_work +
-           kWorkPerEntry / convert_to_seconds(get_slot_interval(other));
+  const auto predict_size = [this](const Level& other) {
+    return 1 + compute_writer_rate() * convert_to_seconds(other.writer_tick);
   };
-  return predict_work(tick) / predict_work(get_tick());
+  return std::min(rates_.requests * predict_size(get_level()) / predict_size(level), rates_.events);
 }
 
-double TickSelector::compute_elastic_share() const { return std::max(1 - predict_work_ratio(kShortTick), 0.0); }
-
-void TickSelector::change_level(size_t level_index) {
-  const bool shortens_tick = level_index < level_index_;
-  if (has_shortened_tick_) {
-    const bool has_failed = !shortens_tick && level_duration_ < kStableDuration;
-    min_level_duration_ = has_failed ? std::min(2 * min_level_duration_, kMaxLevelDuration) : kMinLevelDuration;
-  }
-  // The averages would otherwise describe the previous tick for a while, and cause a further change.
-  const Duration tick = kLevels.at(level_index).tick;
-  utilization_ *= predict_work_ratio(tick);
-  rates_.requests = predict_request_rate(tick);
-  level_index_ = level_index;
-  level_duration_ = 0s;
-  has_shortened_tick_ = shortens_tick;
+double TickSelector::predict_work_ratio(const Level& level) const {
+  const auto predict_work = [this](const Level& other) {
+    return kWorkPerRequest * predict_request_rate(other) + rates_.events + rates_.other_work +
+           kWorkPerEntry / convert_to_seconds(get_slot_interval(other.entry_tick));
+  };
+  return predict_work(level) / predict_work(get_level());
 }
 
-void TickSelector::update_tick(Duration interval, double utilization) {
+double TickSelector::compute_elastic_share() const {
+  return is_idle_ ? 0 : std::max(1 - predict_work_ratio(kLevels[kShortTickLevelIndex]), 0.0);
+}
+
+bool TickSelector::is_level_sufficient(size_t level_index, double margin) const {
+  const Level& level = kLevels.at(level_index);
+  const double max_commit_seconds = (1 - margin) * convert_to_seconds(kMaxFastCommitLatency) * rates_.commits;
+  return utilization_ * predict_work_ratio(level) <= (1 - margin) * level.max_utilization &&
+         (level_index > 0 || rates_.commit_seconds <= max_commit_seconds);
+}
+
+void TickSelector::update_averages(Duration interval, double utilization) {
   const double weight = std::min(1.0 * interval / kSmoothingTime, 1.0);
   const auto add_sample = [weight](double& average, double sample) { average += weight * (sample - average); };
-  for (const auto field : {&Load::requests, &Load::events, &Load::other_work})
+  for (const auto field : {&Load::requests, &Load::events, &Load::other_work, &Load::commits, &Load::commit_seconds})
     add_sample(rates_.*field, std::exchange(counts_.*field, 0) / convert_to_seconds(interval));
   // Linear counting corrects for the writers that share a bit.
   const auto bit_count = static_cast<double>(writer_hashes_.size());
   add_sample(writer_count_, -bit_count * std::log1p(-static_cast<double>(writer_hashes_.count()) / (bit_count + 1)));
   writer_hashes_.reset();
   add_sample(utilization_, utilization);
-  level_duration_ += interval;
+}
 
-  if (level_index_ + 1 < kLevels.size() && utilization_ > kLevels.at(level_index_).max_utilization) {
-    change_level(level_index_ + 1);
-    if (get_tick() == kLongTick) STORYLOG_COVER("keeper.long_tick");
-  } else if (level_index_ > min_level_index_ && level_duration_ >= min_level_duration_) {
-    const Level& lower = kLevels.at(level_index_ - 1);
-    if (utilization_ * predict_work_ratio(lower.tick) < lower.max_utilization - kUtilizationMargin)
-      change_level(level_index_ - 1);
+void TickSelector::change_level(size_t level_index) {
+  const bool lowers_level = level_index < level_index_;
+  if (has_lowered_level_) {
+    const bool has_failed = !lowers_level && level_duration_ < kStableDuration;
+    min_level_duration_ = has_failed ? std::min(2 * min_level_duration_, kMaxLevelDuration) : kMinLevelDuration;
   }
+  // The averages would otherwise describe the previous level for a while, and cause a further change.
+  utilization_ *= predict_work_ratio(kLevels.at(level_index));
+  rates_.requests = predict_request_rate(kLevels.at(level_index));
+  level_index_ = level_index;
+  level_duration_ = 0s;
+  has_lowered_level_ = lowers_level;
+}
+
+void TickSelector::update_tick(Duration interval, double utilization) {
+  update_averages(interval, utilization);
+  level_duration_ += interval;
+  if (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) {
+    change_level(level_index_ + 1);
+  } else if (level_index_ > min_level_index_ && level_duration_ >= min_level_duration_ &&
+             is_level_sufficient(level_index_ - 1, kLowerLevelMargin)) {
+    change_level(level_index_ - 1);
+  }
+  is_idle_ = may_be_idle_ && level_index_ < kShortTickLevelIndex &&
+             rates_.events + rates_.other_work < kMaxIdleWorkRate * (is_idle_ ? 1 : 0.5);
+  if (get_tick() == kLongTick) STORYLOG_COVER("keeper.long_tick");
 }
 
 }  // namespace storylog::keeper

@@ -9,53 +9,71 @@
 
 namespace storylog::keeper {
 
-// Chooses the shortest tick at which a keeper has CPU time to spare. Performs no I/O.
+// Chooses the least batching at which a keeper has CPU time to spare; see docs/internals/tick.md. Performs no I/O.
 //
-// A tick lowers the load by an amount that depends on the writers: much if each has many events per tick, and little
-// otherwise. So the selector predicts the utilization at a shorter tick before it returns to that one.
+// Batching lowers the load by an amount that depends on the writers: much if each has many events per tick, and little
+// otherwise. So the selector predicts the utilization at a lower level before it returns to that one.
 class TickSelector {
  public:
-  explicit TickSelector(Duration min_tick);
+  explicit TickSelector(Duration min_writer_tick);
 
   void count_append(WriterId writer, size_t event_count);
-  void count_registration(size_t id_count) { counts_.other_work += static_cast<double>(id_count) / 4; }
+  void count_registration(size_t id_count);
+  // `latency` is the time from the creation of a leader's entry until its commit.
+  void count_commit(Duration latency);
   // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper.
   void update_tick(Duration interval, double utilization);
 
-  Duration get_tick() const { return kLevels.at(level_index_).tick; }
+  // Returns the tick of the log entries.
+  Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
+  // Returns the tick to announce to the writers of a story.
+  Duration get_writer_tick(bool is_story_split = false) const;
   // Returns the share of the keeper's CPU time that kShortTick would save. The balancer must not count it as load.
   double compute_elastic_share() const;
 
  private:
   struct Level {
-    Duration tick;
-    double max_utilization = 0;
+    Duration entry_tick;
+    Duration writer_tick;
+    double max_utilization;
   };
-  static constexpr std::array<Level, 4> kLevels = {
-      {{0ms, 0.75}, {kShortTick / 2, 0.75}, {kShortTick, 0.9}, {kLongTick, 1}}};
+  static constexpr std::array<Level, 4> kLevels = {{{kShortTick / 2, kMinTick, 0.85},
+                                                    {kShortTick, kMinTick, 0.95},
+                                                    {kShortTick, kShortTick, 0.88},
+                                                    {kLongTick, kLongTick, 1}}};
+  static constexpr size_t kShortTickLevelIndex = 2;
 
   // Work is in units of the CPU time that one event takes.
   struct Load {
     double requests = 0;  // This and the next are of the requests that a tick could combine.
     double events = 0;
     double other_work = 0;
+    double commits = 0;
+    double commit_seconds = 0;
   };
 
-  double predict_request_rate(Duration tick) const;
-  // Returns the factor by which a change to `tick` multiplies the utilization.
-  double predict_work_ratio(Duration tick) const;
+  const Level& get_level() const { return kLevels.at(level_index_); }
+  double compute_writer_rate() const { return rates_.events / std::max(writer_count_, 1.0); }
+  double predict_request_rate(const Level& level) const;
+  // Returns the factor by which a change to `level` multiplies the utilization.
+  double predict_work_ratio(const Level& level) const;
+  // `margin` is the share of each limit that must remain unused.
+  bool is_level_sufficient(size_t level_index, double margin) const;
+  void update_averages(Duration interval, double utilization);
   void change_level(size_t level_index);
 
+  bool may_be_idle_;
   size_t min_level_index_ = 0;
   size_t level_index_ = 0;
+  bool is_idle_ = may_be_idle_;
   Load counts_;  // This and the next are since the last update.
   std::bitset<16384> writer_hashes_;
   Load rates_;
   double writer_count_ = 0;
   double utilization_ = 0;
   Duration level_duration_{};
-  Duration min_level_duration_;  // Before a change to a shorter tick.
-  bool has_shortened_tick_ = false;  // In the last change.
+  Duration min_level_duration_;     // Before a change to a lower level.
+  bool has_lowered_level_ = false;  // In the last change.
 };
 
 }  // namespace storylog::keeper

@@ -51,7 +51,7 @@ struct PayloadRange {
 // When the entry that a request needs is created.
 enum class EntryTiming {
   kImmediate,   // At the end of this loop iteration, or within 2 ms if such requests arrive concurrently.
-  kTick,        // At the next slot, at most half a tick or kMinSlotInterval away.
+  kTick,        // At the next slot of the tick, at most half a tick away. Without a tick, as kImmediate.
   kSharedTick,  // As kTick, for events that become final together with those of other partitions.
 };
 

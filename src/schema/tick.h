@@ -8,6 +8,8 @@
 
 namespace storylog {
 
+// At this tick, writers send at once. Unlike without a tick, their requests then wait for a slot of the leader.
+constexpr Duration kMinTick = 1us;
 constexpr Duration kShortTick = 10ms;
 constexpr Duration kLongTick = 2 * kShortTick;
 // A leader writes its entries at slots. One lies this far before each multiple of the slot interval, so the slots of a
@@ -30,6 +32,7 @@ constexpr Duration compute_slot_delay(Timestamp time, Duration interval) {
 // At the long tick all writers send together, so that one entry can take their requests. At a shorter one that burst
 // would only make them queue.
 constexpr Duration compute_send_delay(Timestamp time, Duration tick) {
+  if (tick <= kMinTick) return 0ns;
   return tick < kLongTick ? tick : compute_next_tick(time, tick) - time;
 }
 

@@ -3,20 +3,21 @@
 
 #include <list>
 
+#include "schema/tick.h"
 #include "simulation/freeze_meter.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {
 namespace {
 
-Duration measure_freeze(uint64_t seed, keeper::TickThresholds tick_thresholds,
+Duration measure_freeze(uint64_t seed, Duration min_tick,
                         const std::function<void(Simulator&, Host&)>& inject_fault) {
   Simulator simulator(seed);
   const Scenario scenario{.keeper_count = 3 + seed % 3,
                           .coordinator_count = 1,
                           .merger_count = 2,
                           .client_count = 1,
-                          .node_options = {.data_directory = "/data", .keeper = {.tick_thresholds = tick_thresholds}},
+                          .node_options = {.data_directory = "/data", .keeper = {.min_tick = min_tick}},
                           .stories = {"c/1", "c/2", "c/3", "c/4", "c/5", "c/6"},
                           .max_append_interval = 50ms,
                           .max_read_interval = 1s,
@@ -39,10 +40,9 @@ Duration measure_freeze(uint64_t seed, keeper::TickThresholds tick_thresholds,
 }
 
 void expect_short_freezes(const std::function<void(Simulator&, Host&)>& inject_fault) {
-  constexpr keeper::TickThresholds kOverloaded{.long_tick_utilization = 0, .saturation_utilization = 0};
   for (uint64_t seed = 0; seed < 6; ++seed) {
     EXPECT_LE(measure_freeze(seed, {}, inject_fault) / 1ms, 500) << "seed=" << seed;
-    EXPECT_LE(measure_freeze(seed, kOverloaded, inject_fault) / 1ms, 500) << "longest tick, seed=" << seed;
+    EXPECT_LE(measure_freeze(seed, kLongTick, inject_fault) / 1ms, 500) << "longest tick, seed=" << seed;
   }
 }
 

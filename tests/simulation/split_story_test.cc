@@ -77,14 +77,14 @@ struct SplitStoryTest : testing::Test {
 
 TEST_F(SplitStoryTest, AppendLatencyIsLowWithoutFurtherWarmUp) { EXPECT_LT(run_writers(1s, 3ms).back() / 1ms, 30); }
 
-TEST_F(SplitStoryTest, OwnerGetsOneRegistrationPerShardAndTick) {
+TEST_F(SplitStoryTest, OwnerGetsOneRegistrationPerShardAndSlot) {
   constexpr Duration kInterval = 1500us;  // At 3 ms, a keeper that happens to have only one writer has no tick.
   EXPECT_LT(run_writers(1s, kInterval).back() / 1ms, 30);
   const std::string owner = get_leader(layout.shards.front());
   const uint64_t request_count = simulator.get_network().get_request_count(owner);
   EXPECT_LT(run_writers(1s, kInterval).back() / 1ms, 30);
   // The keeper also receives the entries of two other partitions.
-  EXPECT_LT(simulator.get_network().get_request_count(owner) - request_count, (kShardCount + 3) * (1s / kShortTick));
+  EXPECT_LT(simulator.get_network().get_request_count(owner) - request_count, (kShardCount + 3) * (1s / kMinSlotInterval));
 }
 
 TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {
@@ -128,7 +128,7 @@ TEST_F(SplitStoryTest, HandoffReachesTheSuccessorsLeaderThroughItsFollowers) {
 struct SplitStoryStallTest : SplitStoryTest {
   SplitStoryStallTest() {
     simulator.get_network().get_faults().latency = {2ms, 5ms};
-    for (Host& host : cluster.get_hosts()) host.process->set_utilization(0.5);
+    for (Host& host : cluster.get_hosts()) host.process->set_utilization(0.96);  // It selects the long tick.
     payload.assign(1000, 'x');
     run_writers(3s, 20ms);
   }

@@ -365,7 +365,7 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
     recent_sequences_[{call.request.shard, call.request.writer}] = call.request.sequence;
   decision.reply.commit_latency = append.get_registration_latency();
   decision.reply.max_event_count = get_max_event_count(shard);
-  decision.reply.tick = partition_.keeper.tick_selector.get_tick();
+  decision.reply.tick = partition_.keeper.tick_selector.get_writer_tick(shard.record.shard.hash_range != HashRange());
   auto send_reply = [&node = partition_.keeper.node, responder = call.responder,
                      reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());

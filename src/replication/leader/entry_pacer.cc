@@ -26,13 +26,19 @@ MonotonicTime find_next_main_slot(EntryPacer::Instant after) {
 
 }  // namespace
 
+Duration compute_sync_delay(Timestamp cluster_time) {
+  constexpr Duration kEntryArrivalTime = 500us;
+  const Duration delay = compute_slot_delay(cluster_time - kEntryArrivalTime, kMinSlotInterval);
+  return delay <= kEntryArrivalTime + kSlotTolerance / 2 ? delay : 0ns;
+}
+
 void EntryPacer::set_tick(Duration tick) {
   STORYLOG_CHECK(tick >= 0ns && tick <= kLongTick, "tick={}", tick);
   tick_ = tick;
 }
 
 void EntryPacer::request_entry(EntryTiming timing, Instant now) {
-  if (timing == EntryTiming::kImmediate) {
+  if (timing == EntryTiming::kImmediate || tick_ == 0ns) {
     ++immediate_request_count_;
     return;
   }

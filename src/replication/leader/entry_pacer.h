@@ -42,4 +42,8 @@ class EntryPacer {
   MonotonicTime shared_tick_end_;
 };
 
+// Returns how long a WAL batch that could start at `cluster_time` waits. All leaders write their entries at the same
+// slots, so a batch that starts shortly after one takes the entries of all of the keeper's partitions.
+Duration compute_sync_delay(Timestamp cluster_time);
+
 }  // namespace storylog

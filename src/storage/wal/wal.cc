@@ -42,6 +42,7 @@ Wal::Wal(Runtime& runtime, std::string directory, ClusterId cluster, Incarnation
       max_file_age_(max_file_age),
       files_(runtime, directory_),
       progress_(runtime, directory_ + "_progress", cluster),
+      batch_timer_(runtime.create_timer()),
       retry_timer_(runtime.create_timer()),
       writer_(runtime.create_worker_pool("wal-write", 1)) {}
 
@@ -179,13 +180,16 @@ void Wal::discard_all_records() {
 
 void Wal::schedule_batch() {
   if (sync_start_time_ || std::exchange(is_batch_scheduled_, true)) return;
-  runtime_.post_task(scope_.bind([this] {
-    is_batch_scheduled_ = false;
-    sync_start_time_ = runtime_.get_monotonic_time();
-    active_batch_ = std::exchange(queued_batch_, {});
-    if (!active_batch_.writes.empty()) active_batch_.progress_slot = progress_.encode_slot();
-    submit_active_batch();
-  }));
+  if (const Duration delay = get_batch_delay_(); delay > 0ns) return batch_timer_->start(delay, [this] { start_batch(); });
+  runtime_.post_task(scope_.bind([this] { start_batch(); }));
+}
+
+void Wal::start_batch() {
+  is_batch_scheduled_ = false;
+  sync_start_time_ = runtime_.get_monotonic_time();
+  active_batch_ = std::exchange(queued_batch_, {});
+  if (!active_batch_.writes.empty()) active_batch_.progress_slot = progress_.encode_slot();
+  submit_active_batch();
 }
 
 void Wal::submit_active_batch() {

@@ -69,6 +69,8 @@ class Wal {
   void discard_all_records();
   // Deletes the files that wait to be reused, if that frees at least `min_bytes`.
   void delete_spare_files(uint64_t min_bytes) { files_.try_delete_spare_files(min_bytes); }
+  // Makes each batch wait for further records, for the duration that `get_delay` returns when the batch could start.
+  void set_batch_delay(std::function<Duration()> get_delay) { get_batch_delay_ = std::move(get_delay); }
   // Sets whether the next file may be written ahead with zeros. It may by default.
   void set_preallocation(bool is_enabled) { is_preallocation_enabled_ = is_enabled; }
 
@@ -92,6 +94,7 @@ class Wal {
   void append_header(const WalRecord& record);
   void append_bytes(SharedBytes bytes);
   void schedule_batch();
+  void start_batch();
   void submit_active_batch();
   void finish_active_batch(const Result<WriteOutcome>& outcome);
   void prepare_next_file(const FileWrite& write);
@@ -123,6 +126,8 @@ class Wal {
   std::optional<MonotonicTime> sync_start_time_;
   std::array<Duration, 2> peak_sync_durations_{};  // Of the current interval and the previous one.
   MonotonicTime peak_interval_end_;
+  std::function<Duration()> get_batch_delay_ = [] { return Duration::zero(); };
+  std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackScope scope_;
   std::unique_ptr<WorkerPool> writer_;

@@ -110,8 +110,8 @@ def test_metrics_count_appends_and_their_latency(start_cluster):
     assert increase["storylog_socket_sends_total"] >= 40
 
 
-def test_writers_follow_the_tick_of_a_loaded_keeper(start_cluster):
-    cluster = start_cluster()
+def test_writers_follow_the_tick_of_a_keeper(start_cluster):
+    cluster = start_cluster(settings={"keeper.min_tick": "10ms"})
     load = ["--rate=4000", "--writers=4", "--readers=1", "--stories=1", "--threads=1", "--warmup=0s", "--duration=3s"]
     ticked_counts = [0.0]
 

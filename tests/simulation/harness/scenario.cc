@@ -14,10 +14,7 @@ void vary_setting(SeededRandom& random, T& setting, std::initializer_list<std::t
 NodeOptions draw_node_options(SeededRandom& random) {
   NodeOptions options{.data_directory = "/data"};
   ReplicationOptions& replication = options.keeper.replication;
-  vary_setting(random, options.keeper.tick_thresholds,
-               {{.long_tick_utilization = 0},
-                {.short_tick_events_per_second = 10},
-                {.long_tick_utilization = 0, .saturation_utilization = 0}});
+  vary_setting(random, options.keeper.min_tick, {20ms, 10ms, 1us});
   vary_setting(random, replication.failover_timeout, {120ms, 500ms});
   vary_setting(random, replication.follower_timeout, {500ms});
   vary_setting(random, replication.leader_return_delay, {300ms, 1s});

@@ -21,7 +21,7 @@ struct Scenario {
   // High latencies make a scan last long enough to overlap with moves of its segments.
   DurationRange network_latency = NetworkFaults().latency;
   DurationRange merger_job_latency = DiskFaults().job_latency;
-  double keeper_utilization = 0;                     // What keepers report without a fault. It selects the tick.
+  double keeper_utilization = 0;                     // What keepers report without a fault.
   std::map<std::string, std::string> machine_names;  // By host name. Any other host has a machine of its own.
   bool has_machine_labels = false;                   // Otherwise only the boot id identifies a machine.
   size_t zone_count = 0;  // The nodes of each role take the zones in turn. Excludes `machine_names`.

@@ -26,9 +26,10 @@ TEST(CpuMeterTest, CountsASaturatedLoopOnALargeMachineOrWithoutMachineTimes) {
   EXPECT_NEAR(measure_steady_load(1s, {}).get_own_utilization(), 1, 0.01);
 }
 
-TEST(CpuMeterTest, TickUtilizationDiscountsTheLoopButNotTheMachine) {
-  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 1s, .idle = 31s}).get_tick_utilization(), 0.42, 0.01);
-  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 1200ms, .idle = 800ms}).get_tick_utilization(), 0.6, 0.01);
+TEST(CpuMeterTest, TickUtilizationScalesOnlyAMachineWithSeveralCores) {
+  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 1s, .idle = 31s}).get_tick_utilization(), 0.6, 0.01);
+  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 1200ms, .idle = 800ms}).get_tick_utilization(), 0.86, 0.01);
+  EXPECT_NEAR(measure_steady_load(600ms, {.busy = 700ms, .idle = 300ms}).get_tick_utilization(), 0.7, 0.01);
 }
 
 TEST(CpuMeterTest, CountsOtherProcessesOfALargeMachineOnlyIfFewCoresAreIdle) {

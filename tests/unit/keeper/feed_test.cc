@@ -82,7 +82,7 @@ TEST_F(FeedTest, ReportsAStalledPartition) {
 }
 
 TEST_F(FeedTest, PacesManyFilteredReaders) {
-  for (const auto& [reader_count, expected_interval] : {std::pair(3, 0ms), {6, 20ms}, {20, 40ms}}) {
+  for (const auto& [reader_count, expected_interval] : {std::pair(3, 0ms), {6, 10ms}, {20, 20ms}}) {
     FollowRequest request = make_follow_request();
     const auto unfiltered_response = send_credit(request);
     std::vector<PendingResponse<FollowReply>> responses(reader_count);

@@ -5,51 +5,99 @@
 namespace storylog::keeper {
 namespace {
 
+using Ticks = std::pair<Duration, Duration>;  // Of the entries and of the writers.
+
+constexpr Ticks kFastTicks(kShortTick / 2, kMinTick);
+constexpr Ticks kEntryBatchingTicks(kShortTick, kMinTick);
+constexpr Ticks kShortTicks(kShortTick, kShortTick);
+constexpr Ticks kLongTicks(kLongTick, kLongTick);
+
+// A keeper whose utilization follows from the ticks that it selects. Its costs differ from the selector's estimates.
 class TickSelectorTest : public testing::Test {
  protected:
-  Duration apply_load(size_t events_per_second, double utilization, Duration duration = 3s) {
+  Ticks get_ticks() const { return {selector_.get_tick(), selector_.get_writer_tick()}; }
+
+  Ticks apply_load(size_t writer_count, double writer_rate, Duration duration = 5s) {
     for (Duration time = 0s; time < duration; time += 100ms) {
-      for (size_t count = 0; count < events_per_second / 10; count += events_per_request_)
-        selector_.count_request(events_per_request_);
-      selector_.update_tick(100ms, utilization);
+      const double event_rate = static_cast<double>(writer_count) * writer_rate;
+      const double request_rate = event_rate / (1 + writer_rate * selector_.get_writer_tick() / 1s);
+      const auto request_count = static_cast<size_t>(request_rate / 10);
+      const auto event_count = static_cast<size_t>(event_rate / 10);
+      for (size_t index = 0; index < request_count; ++index)
+        selector_.count_append(WriterId{index % writer_count}, (event_count + index) / request_count);
+      selector_.count_commit(commit_latency_);
+      utilization_ = request_rate * 24e-6 + event_rate * 6e-6 +
+                     entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
+      const Ticks previous_ticks = get_ticks();
+      selector_.update_tick(100ms, std::min(utilization_, 1.0));
+      if (get_ticks() != previous_ticks) ++change_count_;
     }
-    return selector_.get_tick();
+    return get_ticks();
   }
 
-  size_t events_per_request_ = 4;
-  TickSelector selector_{TickThresholds()};
+  Duration commit_latency_ = 1ms;
+  double entry_seconds_ = 250e-6;
+  double utilization_ = 0;
+  int change_count_ = 0;
+  TickSelector selector_{0ms};
 };
 
-TEST_F(TickSelectorTest, EventRateStartsAndEndsTheShortTick) {
-  EXPECT_EQ(apply_load(400, 0.1), 0ms);
-  EXPECT_EQ(apply_load(600, 0.1), kShortTick);
-  EXPECT_EQ(apply_load(400, 0.1), kShortTick);
-  EXPECT_EQ(apply_load(200, 0.1), 0ms);
+TEST_F(TickSelectorTest, IdleKeeperHasNoTick) {
+  EXPECT_EQ(apply_load(10, 40), Ticks());
+  EXPECT_EQ(apply_load(10, 60), kFastTicks);
+  EXPECT_EQ(apply_load(10, 40), kFastTicks);
+  EXPECT_EQ(apply_load(10, 20), Ticks());
 }
 
-TEST_F(TickSelectorTest, LongTickOutlastsTheDropInLoadThatItCauses) {
-  EXPECT_EQ(apply_load(4000, 0.4), kShortTick);
-  EXPECT_EQ(apply_load(15000, 0.6, 500ms), kLongTick);
-  EXPECT_EQ(apply_load(15000, 0.35), kLongTick);
-  EXPECT_EQ(apply_load(4000, 0.2), kShortTick);
+TEST_F(TickSelectorTest, WritersWaitOnlyWhileTheKeeperLacksCpuTime) {
+  EXPECT_EQ(apply_load(100, 200), kFastTicks);
+  EXPECT_EQ(apply_load(200, 200), kShortTicks);
+  EXPECT_EQ(apply_load(400, 200), kLongTicks);
+  EXPECT_EQ(apply_load(200, 200), kShortTicks);
+  EXPECT_EQ(apply_load(80, 200), kFastTicks);
+  EXPECT_LE(change_count_, 8);
 }
 
-TEST_F(TickSelectorTest, WritersGetTheLongTickOnlyIfItSavesRequestsOrTheMachineIsSaturated) {
-  const auto expect_writer_tick = [this](size_t events_per_request, double utilization, Duration expected_tick) {
-    events_per_request_ = events_per_request;
-    EXPECT_EQ(apply_load(4000, utilization), kLongTick);
-    EXPECT_EQ(selector_.get_writer_tick(), expected_tick) << events_per_request << " " << utilization;
-  };
-  expect_writer_tick(1, 0.65, kShortTick);
-  expect_writer_tick(1, 0.75, kLongTick);
-  expect_writer_tick(1, 0.65, kLongTick);
-  expect_writer_tick(1, 0.55, kShortTick);
-  expect_writer_tick(3, 0.55, kLongTick);
+TEST_F(TickSelectorTest, SparseWritersGetTheirLatencyBackAfterABurst) {
+  EXPECT_EQ(apply_load(2000, 25), kLongTicks);
+  EXPECT_EQ(apply_load(1000, 25, 20s).second, kMinTick);
+}
+
+TEST_F(TickSelectorTest, SlowCommitsLengthenOnlyTheSlots) {
+  commit_latency_ = 4ms;
+  EXPECT_EQ(apply_load(100, 50), kEntryBatchingTicks);
+  commit_latency_ = 2ms;
+  EXPECT_EQ(apply_load(100, 50), kFastTicks);
+}
+
+TEST_F(TickSelectorTest, OnlyFastWritersOfASplitStoryWaitOnAnUnsaturatedKeeper) {
+  apply_load(400, 25);
+  EXPECT_EQ(selector_.get_writer_tick(/*is_story_split=*/true), kMinTick);
+  EXPECT_EQ(apply_load(50, 200), kFastTicks);
+  EXPECT_EQ(selector_.get_writer_tick(/*is_story_split=*/true), kShortTick);
+}
+
+TEST_F(TickSelectorTest, ElasticShareIsWhatTheShortTickSaves) {
+  ASSERT_EQ(apply_load(100, 200), kFastTicks);
+  const double predicted_utilization = utilization_ * (1 - selector_.compute_elastic_share());
+  selector_ = TickSelector(kShortTick);
+  ASSERT_EQ(apply_load(100, 200), kShortTicks);
+  EXPECT_NEAR(predicted_utilization, utilization_, 0.05);
+  EXPECT_EQ(selector_.compute_elastic_share(), 0);
+}
+
+TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
+  entry_seconds_ = 4e-3;  // As with thousands of readers.
+  apply_load(100, 200, 120s);
+  change_count_ = 0;
+  apply_load(100, 200, 64s);
+  EXPECT_LE(change_count_, 6);
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {
-  apply_load(4000, 0.3);
-  EXPECT_EQ(apply_load(4000, 1, 100ms), kShortTick);
+  apply_load(100, 200);
+  selector_.update_tick(100ms, 1);
+  EXPECT_EQ(get_ticks(), kFastTicks);
 }
 
 }  // namespace

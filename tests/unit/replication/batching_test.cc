@@ -28,11 +28,24 @@ TEST_F(BatchingTest, ConcurrentRequestsShareEntries) {
   EXPECT_NEAR(count_entries(kImmediate, 10, 500us), 600ms / 2ms, 30);
 }
 
-TEST_F(BatchingTest, RequestsAndClosesShareOneEntryPerTick) {
-  for (const Duration tick : {kShortTick, kLongTick}) {
+TEST_F(BatchingTest, RequestsAndClosesShareOneEntryPerLongTick) {
+  get_keeper(0).get_log()->set_tick(kLongTick);
+  EXPECT_NEAR(count_entries(kTick, 10, kLongTick), 600ms / kLongTick, 1);
+}
+
+TEST_F(BatchingTest, SteadyRequestsGetOneEntryPerSlot) {
+  for (const Duration tick : {kShortTick / 2, kShortTick, kLongTick}) {
     get_keeper(0).get_log()->set_tick(tick);
-    EXPECT_NEAR(count_entries(kTick, 10, tick), 600ms / tick, 1);
+    EXPECT_NEAR(count_entries(kTick, 1, 300us), 600ms / get_slot_interval(tick), 1);
   }
+}
+
+TEST(SyncDelayTest, BatchWaitsOnlyAtASlot) {
+  const Timestamp slot(1h);
+  EXPECT_EQ(compute_sync_delay(slot), 500us);
+  EXPECT_EQ(compute_sync_delay(slot + 400us), 100us);
+  for (Duration phase = 500us; phase < kMinSlotInterval - 100us; phase += 100us)
+    EXPECT_EQ(compute_sync_delay(slot + phase), 0ns);
 }
 
 // Times are relative to a multiple of all ticks in cluster time.
