@@ -19,7 +19,7 @@ SCENARIOS = {
     "fleet": f"run_local.py --keepers 12 --mergers 4 {FLEET_TRAFFIC} --rate 300000 --warmup 8s --duration 20s"
     " --processes 17 --follower-processes 2 --threads 1 --pin --append-timeout 3s",
     "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} {PEAK_LOAD}",
-    "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s",
+    "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s --threads 12",
     "stories": "run_local.py --keepers 6 --rate 10000 --idle-stories 20000 --story-creation-rate 200 --duration 20s",
     "valkey-fleet": f"run_peer.py valkey {FLEET_TRAFFIC} {PEAK_LOAD}",
     "valkey-bulk": f"run_peer.py valkey {BULK_TRAFFIC} {PEAK_LOAD}",
@@ -66,11 +66,12 @@ def format_figures(summary: dict[str, Any]) -> str:
 
 
 def print_details(records: list[dict[str, Any]]) -> None:
-    """Prints the output of --node-figures, and that of --timeline as the p99 time-to-final of each second."""
+    """Prints the output of --node-figures, the p99 time-to-final of each second of --timeline, and the errors."""
     details = [record["node_figures"] for record in records if "node_figures" in record]
     for key in ("time_to_final_p99_us", "hot_p99_us", "filtered_p99_us"):
         if values := [f"{record[key] / 1000:.0f}" for record in records if "second" in record and key in record]:
             details.append(f"{key.split('_')[0]}={','.join(values)}")
+    details += [f"{key}={value}" for record in records[-1:] for key, value in record.items() if "errors_" in key]
     if details:
         print("", *details, flush=True)
 

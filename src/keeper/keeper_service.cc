@@ -177,10 +177,13 @@ size_t KeeperService::compute_index_bytes() const {
 
 KeeperLoad KeeperService::make_load_report() const {
   const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
-  const double elastic_share = context_.tick_selector.compute_elastic_share();
-  KeeperLoad report{.loop_utilization = (1 - elastic_share) * cpu_meter.get_loop_utilization(),
-                    .own_utilization = (1 - elastic_share) * cpu_meter.get_own_utilization(),
-                    .cpu_utilization = cpu_meter.get_cpu_utilization() - elastic_share * cpu_meter.get_own_utilization(),
+  // Spare CPU time that is spent on latency is no load, and a long tick must not hide load.
+  const double load_factor = context_.tick_selector.compute_load_factor();
+  const double own_utilization = std::min(load_factor * cpu_meter.get_own_utilization(), 1.0);
+  const double other_utilization = cpu_meter.get_cpu_utilization() - cpu_meter.get_own_utilization();
+  KeeperLoad report{.loop_utilization = std::min(load_factor * cpu_meter.get_loop_utilization(), 1.0),
+                    .own_utilization = own_utilization,
+                    .cpu_utilization = std::min(own_utilization + other_utilization, 1.0),
                     .stolen_share = cpu_meter.get_stolen_share(),
                     .timer_delay = resource_monitor_.get_timer_delay(),
                     .wal_bytes = get_wal_bytes_(),

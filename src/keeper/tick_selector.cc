@@ -81,8 +81,8 @@ double TickSelector::predict_work_ratio(const Level& level) const {
   return predict_work(level) / predict_work(get_level());
 }
 
-double TickSelector::compute_elastic_share() const {
-  return is_idle_ ? 0 : std::max(1 - predict_work_ratio(kLevels[kShortTickLevelIndex]), 0.0);
+double TickSelector::compute_load_factor() const {
+  return is_idle_ ? 1 : predict_work_ratio(kLevels[kShortTickLevelIndex]);
 }
 
 bool TickSelector::is_level_sufficient(size_t level_index, double margin) const {
@@ -102,6 +102,8 @@ void TickSelector::update_averages(Duration interval, double utilization) {
   add_sample(writer_count_, -bit_count * std::log1p(-static_cast<double>(writer_hashes_.count()) / (bit_count + 1)));
   writer_hashes_.reset();
   add_sample(utilization_, utilization);
+  // A backlog grows while the average rises, so a sample above the limit counts twice.
+  if (utilization > get_level().max_utilization) add_sample(utilization_, utilization);
 }
 
 void TickSelector::change_level(size_t level_index) {

@@ -28,8 +28,8 @@ class TickSelector {
   Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
   // Returns the tick to announce to the writers of a story.
   Duration get_writer_tick(bool is_story_split = false) const;
-  // Returns the share of the keeper's CPU time that kShortTick would save. The balancer must not count it as load.
-  double compute_elastic_share() const;
+  // Returns the factor that converts the keeper's utilization to the one at kShortTick, which the balancer compares.
+  double compute_load_factor() const;
 
  private:
   struct Level {
@@ -38,7 +38,7 @@ class TickSelector {
     double max_utilization;
   };
   static constexpr std::array<Level, 4> kLevels = {{{kShortTick / 2, kMinTick, 0.85},
-                                                    {kShortTick, kMinTick, 0.95},
+                                                    {kShortTick, kMinTick, 0.92},
                                                     {kShortTick, kShortTick, 0.88},
                                                     {kLongTick, kLongTick, 1}}};
   static constexpr size_t kShortTickLevelIndex = 2;

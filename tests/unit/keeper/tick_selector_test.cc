@@ -77,13 +77,17 @@ TEST_F(TickSelectorTest, OnlyFastWritersOfASplitStoryWaitOnAnUnsaturatedKeeper) 
   EXPECT_EQ(selector_.get_writer_tick(/*is_story_split=*/true), kShortTick);
 }
 
-TEST_F(TickSelectorTest, ElasticShareIsWhatTheShortTickSaves) {
-  ASSERT_EQ(apply_load(100, 200), kFastTicks);
-  const double predicted_utilization = utilization_ * (1 - selector_.compute_elastic_share());
-  selector_ = TickSelector(kShortTick);
-  ASSERT_EQ(apply_load(100, 200), kShortTicks);
-  EXPECT_NEAR(predicted_utilization, utilization_, 0.05);
-  EXPECT_EQ(selector_.compute_elastic_share(), 0);
+TEST_F(TickSelectorTest, ReportedLoadDoesNotDependOnTheTick) {
+  const auto measure_load = [this](Duration min_tick) {
+    selector_ = TickSelector(min_tick);
+    apply_load(100, 200);
+    return utilization_ * selector_.compute_load_factor();
+  };
+  const double expected_load = measure_load(kShortTick);
+  EXPECT_EQ(expected_load, utilization_);
+  EXPECT_NEAR(measure_load(kLongTick), expected_load, 0.05);
+  EXPECT_NEAR(measure_load(0ms), expected_load, 0.05);
+  EXPECT_GT(utilization_, 1.5 * expected_load);
 }
 
 TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
@@ -95,7 +99,7 @@ TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {
-  apply_load(100, 200);
+  apply_load(80, 200);
   selector_.update_tick(100ms, 1);
   EXPECT_EQ(get_ticks(), kFastTicks);
 }
