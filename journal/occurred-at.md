@@ -23,6 +23,9 @@ These were compared by calculation. Only the chosen ones were built.
 
 `OccurredAtTest.DefaultTimesTakeUnderFourBytes` checks the size for live and spooled events that are 10 µs, 20 ms and 1 s apart.
 
+The JSON form first had `"occurred_at":null` for older events, like an absent kind. The upgrade tests showed the cost: a replay of
+old data was no longer equal to that of the earlier release. The member is now omitted.
+
 ## What it does not touch
 
 The content checksum excludes the time. A restarted job that repeats an append has a later default, and must still get a
