@@ -8,7 +8,6 @@
 #include "keeper/read/read_scheduler.h"
 #include "keeper/state/partition_state.h"
 #include "keeper/tick_selector.h"
-#include "keeper/tick_selector.h"
 #include "role/node_context.h"
 
 namespace storylog::keeper {

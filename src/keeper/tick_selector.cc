@@ -31,7 +31,8 @@ double convert_to_seconds(Duration duration) { return std::chrono::duration<doub
 
 }  // namespace
 
-TickSelector::TickSelector(Duration min_writer_tick) : may_be_idle_(min_writer_tick == 0ns), min_level_duration_(kMinLevelDuration) {
+TickSelector::TickSelector(Duration min_writer_tick)
+    : may_be_idle_(min_writer_tick == 0ns), min_level_duration_(kMinLevelDuration) {
   while (min_level_index_ + 1 < kLevels.size() && kLevels.at(min_level_index_).writer_tick < min_writer_tick)
     ++min_level_index_;
   level_index_ = min_level_index_;

@@ -10,8 +10,7 @@
 namespace storylog::simulation {
 namespace {
 
-Duration measure_freeze(uint64_t seed, Duration min_tick,
-                        const std::function<void(Simulator&, Host&)>& inject_fault) {
+Duration measure_freeze(uint64_t seed, Duration min_tick, const std::function<void(Simulator&, Host&)>& inject_fault) {
   Simulator simulator(seed);
   const Scenario scenario{.keeper_count = 3 + seed % 3,
                           .coordinator_count = 1,

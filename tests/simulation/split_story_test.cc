@@ -84,7 +84,8 @@ TEST_F(SplitStoryTest, OwnerGetsOneRegistrationPerShardAndSlot) {
   const uint64_t request_count = simulator.get_network().get_request_count(owner);
   EXPECT_LT(run_writers(1s, kInterval).back() / 1ms, 30);
   // The keeper also receives the entries of two other partitions.
-  EXPECT_LT(simulator.get_network().get_request_count(owner) - request_count, (kShardCount + 3) * (1s / kMinSlotInterval));
+  EXPECT_LT(simulator.get_network().get_request_count(owner) - request_count,
+            (kShardCount + 3) * (1s / kMinSlotInterval));
 }
 
 TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {

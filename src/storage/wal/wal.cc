@@ -180,7 +180,8 @@ void Wal::discard_all_records() {
 
 void Wal::schedule_batch() {
   if (sync_start_time_ || std::exchange(is_batch_scheduled_, true)) return;
-  if (const Duration delay = get_batch_delay_(); delay > 0ns) return batch_timer_->start(delay, [this] { start_batch(); });
+  if (const Duration delay = get_batch_delay_(); delay > 0ns)
+    return batch_timer_->start(delay, [this] { start_batch(); });
   runtime_.post_task(scope_.bind([this] { start_batch(); }));
 }
 

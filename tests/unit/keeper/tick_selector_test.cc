@@ -26,8 +26,8 @@ class TickSelectorTest : public testing::Test {
       for (size_t index = 0; index < request_count; ++index)
         selector_.count_append(WriterId{index % writer_count}, (event_count + index) / request_count);
       selector_.count_commit(commit_latency_);
-      utilization_ = request_rate * 24e-6 + event_rate * 6e-6 +
-                     entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
+      utilization_ =
+          request_rate * 24e-6 + event_rate * 6e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
       const Ticks previous_ticks = get_ticks();
       selector_.update_tick(100ms, std::min(utilization_, 1.0));
       if (get_ticks() != previous_ticks) ++change_count_;
