@@ -576,7 +576,7 @@ TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfALog) {
 TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfAFormerShard) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 30s}}));
   const AcceptStoryLossRequest delayed_request = run_accept_command();
-  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
   const std::vector<ShardDescriptor> sources = list_shards();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
   append_to_every_shard();
