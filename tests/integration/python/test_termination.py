@@ -648,7 +648,7 @@ def test_signal_bounds_the_flush_and_reports_failures(cluster, signal_keepers, s
 def test_events_that_wait_for_a_tick_are_flushed_in_order(count_stored_events, story, last_step, expected_status):
     source = f"""
         open_writer()
-        for index in range(4000):  # The rate makes the keeper announce a tick.
+        for index in range(4000):  # The rate makes the leader hold requests for its slots.
             future = writer.append(str(index).ljust(2**20 if index % 1000 == 500 else 100))
             if index % 300 == 0:
                 future.result()
