@@ -77,6 +77,26 @@ the gather needs punctual slots and was measured with it.
 - Dropped: delaying a poll whenever the previous wait was short. It gained nothing in keepers. In the load generator it gave 6-9 ms at 50,000/s,
   but that only changes the measurement.
 
+## Loads beside the goals
+
+These are of dc04c7b6, which has the first version of the balancer's figure.
+
+| Load | Figure | Runs |
+|---|---|---|
+| 100,000/s from 500 writers on 4 keepers | Thousand events per server CPU-second; p99 | 26, 24, 25; 19, 14, 19 |
+| The same with `keeper.min_tick=20ms` | The same | 47, 46, 44; 32, 32, 33 |
+| 16 batching writers, saturated | Thousand events/s | 1,080, 1,172, 1,009 |
+| 200,000/s from 6,000 writers | p99 | 59, 83, 32 |
+| 300,000/s, with an append timeout of 2 s | p99; failed appends | 120, 299, 103; 8,071, 9, 0 |
+| Hot story with 12 load threads | p99; longest freeze | 54, 52, 61; 126, 130, 132 |
+| The same with 8, which are saturated | The same | 111, 106, 160; 203, 224, 257 |
+
+The `hot` scenario now has 12 load threads. At 300,000/s, the levels rose too slowly, so a sample above the limit now counts twice.
+
+**Twice Valkey's efficiency was not reached, and the default moves away from it:** spare CPU time now buys latency. The roofline is 10.5 µs an event, and
+the longest tick takes 22. The profile is flat: no function of the project has much over 1% of a keeper's time. **Batching writers** never
+waited for a tick, and are as fast as before.
+
 ## Keepers that do not decompress
 
 Not built. zstd is 10% of a keeper's profile, and the kernel 48%. If a keeper trusted a writer's headers, a frame that contradicts them would be
