@@ -2,6 +2,7 @@
 
 #include "core/names.h"
 #include "metadata/keys.h"
+#include "metadata/retired_stories.h"
 #include "metadata/records.h"
 #include "rpc/relay_messages.h"
 #include "schema/admin_messages.h"
@@ -177,13 +178,25 @@ void AccessPolicy::authorize_story_read(StoryId story, IncomingRequest&& request
                   request = std::move(request)](const Result<StoredRecord<StoryPathRecord>>& stored) mutable {
     --path_lookup_count_;
     if (!stored) return request.channel.send_error(stored.error());
-    if (!stored->record)
-      return request.channel.send_error(make_error(ErrorCode::kNotFound, "no story has the id {}", story));
+    if (!stored->record) return authorize_missing_story(story, std::move(request));
     if (story_paths_.size() >= kMaxCachedPathCount) story_paths_.clear();
     story_paths_[story] = stored->record->path;
     authorize_story_read(story, std::move(request));
   };
   read_record<StoryPathRecord>(metadata_, make_story_path_key(story), scope_.bind(std::move(on_read)));
+}
+
+// A retired story has no path, so any token may learn that its id is deleted, and none reads what mergers still have.
+void AccessPolicy::authorize_missing_story(StoryId story, IncomingRequest&& request) {
+  ++path_lookup_count_;
+  auto on_checked = [this, story, request = std::move(request)](const Result<bool>& is_retired) mutable {
+    --path_lookup_count_;
+    if (!is_retired) return request.channel.send_error(is_retired.error());
+    if (!*is_retired) return request.channel.send_error(make_error(ErrorCode::kNotFound, "no story has the id {}", story));
+    if (request.method == GetStoryRequest::kMethod) return server_.dispatch_request(std::move(request));
+    request.channel.send_error({ErrorCode::kExpired, "the story was deleted"});
+  };
+  check_story_retired(metadata_, story, scope_.bind(std::move(on_checked)));
 }
 
 }  // namespace storylog

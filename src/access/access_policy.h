@@ -38,6 +38,7 @@ class AccessPolicy {
   void add_keeper_rules();
   void add_merger_rules();
 
+  void authorize_missing_story(StoryId story, IncomingRequest&& request);
   void authorize_story_read(StoryId story, IncomingRequest&& request);
 
   RpcServer& server_;

@@ -7,6 +7,7 @@
 #include "core/names.h"
 #include "core/serialization.h"
 #include "merger/catalog/catalog_edits.h"
+#include "metadata/retired_stories.h"
 
 namespace storylog {
 namespace {
@@ -31,6 +32,7 @@ class ArchivePlanner {
       if (auto added = add_story(stories_.at(path), /*is_named=*/true); !added) return added.error();
       if (!is_registry_path(path)) continue;
       if (auto reported = report_unknown_members(path); !reported) return reported.error();
+      if (auto reported = report_retired_members(stories_.at(path).record); !reported) return reported.error();
       for (auto story = stories_.upper_bound(path); story != stories_.end() && story->first.starts_with(path);
            ++story) {
         for (const TimeRange& range : list_unknown_ranges_before_creation(story->second.record)) {
@@ -49,6 +51,7 @@ class ArchivePlanner {
     if (!content) return content.error();
     reloader_ = std::make_shared<StoryReloader>(store_, request, content->mirror_position);
     known_through_ = content->known_through;
+    retired_stories_ = std::move(content->retired_stories);
     unknown_ranges_ = std::move(content->unknown_ranges);
     for (ArchivedStory& story : content->stories) {
       recorded_stories_.insert(story.record.story.id);
@@ -80,6 +83,7 @@ class ArchivePlanner {
           {std::max(applied_through, ranges.front().start), ranges.front().end});
       applied_through = ranges.front().end;
     }
+    end_retired_stories(registry.record);
     for (auto& [path, story] : stories_) {
       if (!path.starts_with(registry.record.story.path)) continue;
       // A replaced range may have the registration, so the story can have events from the start of that range on.
@@ -93,6 +97,32 @@ class ArchivePlanner {
     catalog.merged_through = applied_through;
     catalog.extents = {{.end = applied_through, .empty_through = applied_through}};
     return {};
+  }
+
+  // Their tombstones may be lost or not archived yet, and no record replaces those.
+  void end_retired_stories(const StoryRecord& registry) {
+    for (auto& [path, lifetimes] : lifetimes_) {
+      if (!path.starts_with(registry.story.path)) continue;
+      StoryRecord& record = stories_.at(path).record;
+      for (auto& [story, lifetime] : lifetimes) {
+        if (lifetime.end != Timestamp::max() || !std::ranges::binary_search(retired_stories_, story)) continue;
+        recorded_stories_.insert(story);
+        if (record.story.id != story) continue;
+        record.state = StoryState::kDeleted;
+        record.deleted_at = std::max(get_retired_through(registry), lifetime.start);
+      }
+    }
+  }
+
+  // A replaced range may have both entries of a retired story.
+  Result<void> report_retired_members(const StoryRecord& registry) {
+    const auto replaced = replaced_ranges_.find(registry.story.path);
+    const Timestamp retired_through = get_retired_through(registry);
+    if (replaced == replaced_ranges_.end() ||
+        std::max(start_, replaced->second.front().start) >= std::min(end_, retired_through))
+      return {};
+    return skip_story(registry.story.path, fmt::format("may have had stories that were deleted until {}", retired_through),
+                      options_.skip_expired || !options_.start);
   }
 
   // Advances `applied_through` to the end of the registry, or to its next lost range.
@@ -296,6 +326,7 @@ class ArchivePlanner {
   std::set<StoryId> recorded_stories_;  // Those that the snapshot or their own segments name.
   // By registry path, the lost ranges whose entries the snapshot replaces.
   std::map<std::string, std::vector<TimeRange>> replaced_ranges_;
+  std::vector<StoryId> retired_stories_;
   std::vector<TimeRange> unknown_ranges_;
   Timestamp known_through_;
   Timestamp start_;

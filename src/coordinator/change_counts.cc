@@ -2,6 +2,7 @@
 
 #include "core/names.h"
 #include "metadata/keys.h"
+#include "metadata/retired_stories.h"
 #include "schema/admin_messages.h"
 #include "schema/coordinator_messages.h"
 #include "schema/quota_messages.h"
@@ -19,6 +20,19 @@ void send_change_count(MetadataStore& metadata, const Result<void>& valid, const
   });
 }
 
+void send_story_change_count(MetadataStore& metadata, const std::string& path,
+                             const Responder<GetChangeCountReply>& responder) {
+  if (auto valid = validate_story_path(path); !valid) return responder.send_error(valid.error());
+  const auto send_count = [responder](const Result<std::optional<StoryRecord>>& record) {
+    if (!record) return responder.send_error(record.error());
+    responder.send_reply({*record ? (*record)->change_count : 0});
+  };
+  read_record<StoryRecord>(metadata, make_story_key(path), [=, &metadata](const Result<StoredRecord<StoryRecord>>& stored) {
+    if (!stored) return responder.send_error(stored.error());
+    stored->record ? send_count(stored->record) : read_retired_record(metadata, path, send_count);
+  });
+}
+
 }  // namespace
 
 void register_change_count_handler(const NodeContext& node) {
@@ -28,7 +42,7 @@ void register_change_count_handler(const NodeContext& node) {
         const std::string& name = request.name;
         switch (request.target) {
           case ChangeTarget::kStory:
-            return send_change_count<StoryRecord>(metadata, validate_story_path(name), make_story_key(name), responder);
+            return send_story_change_count(metadata, name, responder);
           case ChangeTarget::kQuota:
             return send_change_count<QuotaRecord>(metadata, validate_name("chronicle name", name), make_quota_key(name),
                                                   responder);

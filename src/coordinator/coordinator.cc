@@ -74,7 +74,7 @@ class Coordinator::Implementation {
   }
 
   void finish_round() {
-    if (!services_ && context_.cluster.is_loaded() && context_.stories.get_records().is_loaded() &&
+    if (!services_ && context_.cluster.is_loaded() && context_.stories.is_loaded() &&
         context_.quotas.is_loaded()) {
       services_.emplace(context_, driver_, election_);
     }

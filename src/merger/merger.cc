@@ -13,6 +13,7 @@
 #include "merger/maintenance/lost_segment_service.h"
 #include "merger/maintenance/metadata_archiver.h"
 #include "merger/maintenance/upload_verifier.h"
+#include "merger/maintenance/story_retirer.h"
 #include "merger/merge/merge_scheduler.h"
 #include "merger/merge/segment_builder.h"
 #include "merger/merge/shard_poller.h"
@@ -56,6 +57,7 @@ struct Merger::Components {
   SegmentMover mover{tiers};
   MaintenancePolicy policy{tiers};
   FileMaintainer maintainer{tiers, policy, mover};
+  StoryRetirer story_retirer{tiers};
   CopyVerifier verifier{tiers};
   ArchiveHealthCheck archive_health{tiers};
   ArchiveCollector collector{tiers};

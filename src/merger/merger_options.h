@@ -28,6 +28,9 @@ struct MergerOptions {
   // A replaced pack stays for this many grace periods, so that backups and offline reads rarely miss it.
   int replaced_pack_grace_count = 30;
 
+  // A deleted story keeps its keys for this many collect intervals: a day by default.
+  int retirement_interval_count = 1440;
+
   // Of a merger's own files, whose reads cost no archive traffic.
   Duration get_local_scrub_interval() const { return scrub_interval > 0s && scrub_interval < 1h ? scrub_interval : 1h; }
 

@@ -4,6 +4,7 @@
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
+#include "metadata/retired_stories.h"
 #include "metadata/unknown_time.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/metadata_image.h"
@@ -90,6 +91,14 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   return {std::move(record), std::move(catalog), archived_through, std::move(published_losses)};
 }
 
+std::vector<StoryId> list_retired_stories(MetadataImage& image) {
+  std::vector<StoryId> stories;
+  for (const RetiredIds& table : image.list_records<RetiredIds>(kRetiredIdPrefix))
+    stories.insert(stories.end(), table.stories.begin(), table.stories.end());
+  std::ranges::sort(stories);
+  return stories;
+}
+
 // Returns whether the archive seems to lack an object for the story, which an unlisted shared object would explain.
 bool has_unexplained_gap(const ArchivedStory& story) {
   return std::ranges::any_of(story.catalog.extents, [&](const Extent& extent) {
@@ -150,6 +159,7 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
         has_unexplained_gap(story))
       return load_content(store, std::move(request), /*may_omit_shared_objects=*/false);
   }
+  if (!replayed_paths.empty()) content.retired_stories = list_retired_stories(image);
   if (!image.get_status()) return image.get_status().error();
   return content;
 }

@@ -34,6 +34,7 @@ struct ArchiveContent {
   std::vector<ArchivedStory> stories;  // One for each path, in their order, with registries and deleted stories.
   std::optional<MirrorTruncation> truncation;
   MirrorPosition mirror_position;
+  std::vector<StoryId> retired_stories;  // Sorted. Only for a replay.
   std::vector<std::string> damaged_tail_keys;
   Timestamp known_through;                // See MetadataImage::get_known_through.
   std::vector<TimeRange> unknown_ranges;  // Of the UnknownTimeRecord.

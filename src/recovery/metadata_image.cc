@@ -5,6 +5,7 @@
 #include "metadata/cluster_record.h"
 #include "metadata/keys.h"
 #include "metadata/retention.h"
+#include "metadata/retired_stories.h"
 #include "metadata/unknown_time.h"
 
 namespace storylog {
@@ -57,6 +58,15 @@ void MetadataImage::advance_saved_time(Timestamp time) {
 
 Timestamp MetadataImage::compute_expired_through(const StoryRecord& record) {
   return apply_retention(record, get_running_time());
+}
+
+bool MetadataImage::is_retired(StoryId story) {
+  return find_record<RetiredIds>(make_retired_id_key(story)).value_or(RetiredIds()).contains(story);
+}
+
+std::optional<StoryRecord> MetadataImage::find_story_record(const std::string& path) {
+  if (std::optional<StoryRecord> record = find_record<StoryRecord>(make_story_key(path))) return record;
+  return find_record<RetiredPaths>(make_retired_path_key(path)).value_or(RetiredPaths()).find_record(path);
 }
 
 CatalogVersion MetadataImage::get_catalog_version(StoryId story) {
@@ -148,11 +158,11 @@ std::vector<StoryRecord> MetadataImage::list_newer_stories(const StoredFiles& fi
   std::map<std::string, StoryRecord> records;
   for (const auto& [id, story] : files.stories) {
     std::optional<StoryRecord> record =
-        records.contains(story.path) ? records.at(story.path) : find_record<StoryRecord>(make_story_key(story.path));
+        records.contains(story.path) ? records.at(story.path) : find_story_record(story.path);
     const bool is_known = values_.contains(make_story_path_key(id));
     if (is_known && !(record && record->story.id == id && record->state == StoryState::kCreating)) continue;
     // An earlier recovery has abandoned such a story, and a backup keeps its objects.
-    if (!is_known && story.created_at < known_through) continue;
+    if (!is_known && (story.created_at < known_through || is_retired(id))) continue;
     if (!is_known && record && record->story.created_at > story.created_at) continue;
     // An earlier story with the path was deleted in the meantime.
     if (!is_known) {

@@ -54,6 +54,10 @@ class MetadataImage {
   // Returns the story's cutoff when the image was taken.
   Timestamp compute_expired_through(const StoryRecord& record);
 
+  bool is_retired(StoryId story);
+  // Falls back to the substitute of RetiredPaths::find_record.
+  std::optional<StoryRecord> find_story_record(const std::string& path);
+
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);
 

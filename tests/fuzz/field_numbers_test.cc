@@ -20,6 +20,7 @@
 #include "merger/maintenance/archive_scrubber.h"
 #include "metadata/cluster_record.h"
 #include "metadata/mirror/mirror_objects.h"
+#include "metadata/retired_stories.h"
 #include "recovery/backup/backup_manifest.h"
 #include "recovery/recovery_records.h"
 #include "replication/failover/epoch_file.h"
@@ -37,7 +38,7 @@ using OtherTypes =
     boost::mp11::mp_list<rpc::RelayRequest, rpc::RelayedRequest, ReadPosition, CursorExtension, SavedTimeRecord,
                          BalancerLease, ArchiveRecord, EmptyTailList, FileSummary, ArchiveScrubState, ClusterRecord,
                          MirrorObject, NodeReport, ReportHeader, LostNodes, RecoverySeal, RecoveryProgress,
-                         RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent>;
+                         RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent, RetiredIds, RetiredPaths>;
 
 // Has one line for each struct: its name, its method, its fields, and the encoding of a value that follows from the
 // field numbers. A nested struct is empty in that value, since it has its own line.

@@ -119,7 +119,7 @@ void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,
   context_.confirmer.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
     if (!is_cache_current) return responder.send_error(is_cache_current.error());
     if (context_.stories.find_story(request.path) != nullptr) return resolve_story(request, responder);
-    if (*is_cache_current) return report_missing_story(request, responder);
+    if (*is_cache_current && !context_.stories.may_be_retired(request.path)) return report_missing_story(request, responder);
     driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
       const bool is_missing = !record && record.error().code == ErrorCode::kNotFound;
       is_missing ? report_missing_story(request, responder) : make_resolve_sender(request, responder)(record);
@@ -154,14 +154,15 @@ void LookupService::create_story(const ResolveStoryRequest& request, const Respo
 void LookupService::create_delegated_story(const DelegateCreationRequest& request,
                                            const Responder<DelegateCreationReply>& responder) {
   if (auto valid = validate_resolved_path(request.path); !valid) return responder.send_error(valid.error());
-  const auto send_cached_record = [this, responder, key = make_story_key(request.path)] {
+  // A retired story is not cached, and no cache adopts a record without a revision.
+  const auto send_cached_record = [this, responder, key = make_story_key(request.path)](const StoryRecord& record) {
     const StoredRecord<StoryRecord> stored = context_.stories.get_records().get_stored_record(key);
-    responder.send_reply({stored.record.value(), stored.revision});
+    responder.send_reply({stored.record.value_or(record), stored.revision});
   };
   const StoryRecord* cached = context_.stories.find_story(request.path);
-  if (!request.settings && cached != nullptr && cached->state != StoryState::kCreating) return send_cached_record();
+  if (!request.settings && cached != nullptr && cached->state != StoryState::kCreating) return send_cached_record(*cached);
   driver_.create_story_locally(request, [=](const Result<StoryRecord>& record) {
-    record ? send_cached_record() : responder.send_error(record.error());
+    record ? send_cached_record(*record) : responder.send_error(record.error());
   });
 }
 
@@ -199,11 +200,15 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
     return post_result(context_.node.runtime, callback, make_overload_error());
   if (!bypasses_cache) STORYLOG_COVER("coordinator.story_id_cache_miss");
   ++pending_path_read_count_;
-  const auto on_read = [=, this](const Result<StoredRecord<StoryPathRecord>>& stored) {
+  const auto on_checked = [=, this](const Result<bool>& is_retired) {
     --pending_path_read_count_;
-    if (!stored) return report_record(stored.error());
-    if (!stored->record) return report_record(make_error(ErrorCode::kNotFound, "no story has the id {}", story));
-    read_story(stored->record->path);
+    if (is_retired && *is_retired) return callback(std::optional<StoryRecord>());
+    callback(is_retired ? make_error(ErrorCode::kNotFound, "no story has the id {}", story) : is_retired.error());
+  };
+  const auto on_read = [=, this](const Result<StoredRecord<StoryPathRecord>>& stored) {
+    if (stored && !stored->record) return check_story_retired(context_.node.metadata, story, on_checked);
+    --pending_path_read_count_;
+    stored ? read_story(stored->record->path) : report_record(stored.error());
   };
   read_record<StoryPathRecord>(context_.node.metadata, make_story_path_key(story), on_read);
 }
@@ -249,7 +254,9 @@ void LookupService::list_story_records(const ListStoryRecordsRequest& request,
     for (StoryRecord& record : *records) {
       record.shards.clear();
       record.handoffs.clear();
-      if (!is_registry_path(record.story.path)) reply.records.push_back(std::move(record));
+      // The registry's record stands for the retired stories.
+      if (!is_registry_path(record.story.path) || get_retired_through(record) != Timestamp())
+        reply.records.push_back(std::move(record));
     }
     responder.send_reply(reply);
   };

@@ -50,27 +50,54 @@ StoryCache::StoryCache(Runtime& runtime, MetadataStore& store)
       records_(runtime, store, kStoryPrefix, [this](const StoryRecord* previous, const StoryRecord* current) {
         if (previous != nullptr) remove_from_indexes(*previous);
         if (current != nullptr) add_to_indexes(*current);
-      }) {}
+      }),
+      retired_paths_(runtime, store, kRetiredPathPrefix) {}
+
+bool StoryCache::apply_mutation(const std::string& path, const RecordMutation<StoryRecord>& mutation,
+                                std::optional<StoryRecord>& record, Transaction& transaction) const {
+  const bool is_absent = !record;
+  if (is_absent) {
+    // A story of this path may be created, deleted and retired while the transaction is delayed.
+    const std::string table_key = make_retired_path_key(path);
+    const auto table = retired_paths_.get_entries().find(table_key);
+    const bool has_table = table != retired_paths_.get_entries().end();
+    transaction.conditions.push_back({table_key, has_table ? table->second.revision : Revision()});
+    if (has_table) record = table->second.record.find_record(path);
+  }
+  const StoryRecord previous = record.value_or(StoryRecord{.state = StoryState::kDeleted});
+  if (!mutation(record, transaction) || (is_absent && !record->story.id)) {
+    if (is_absent) record.reset();
+    return false;
+  }
+  check_transition(previous, *record);
+  if (needs_barrier(previous, *record)) transaction.writes.push_back({std::string(kLastCreationKey), ""});
+  return true;
+}
 
 void StoryCache::update_story(const CallbackScope& scope, const std::string& path, RecordMutation<StoryRecord> mutation,
                               Callback<const StoryRecord*> callback) {
   const std::string key = make_story_key(path);
-  auto checked_mutation = [mutation = std::move(mutation)](std::optional<StoryRecord>& record,
-                                                           Transaction& transaction) {
-    const StoryRecord previous = record.value_or(StoryRecord{.state = StoryState::kDeleted});
-    const bool is_changed = mutation(record, transaction);
-    if (!is_changed) return false;
-    check_transition(previous, *record);
-    if (needs_barrier(previous, *record)) transaction.writes.push_back({std::string(kLastCreationKey), ""});
-    return true;
+  auto checked_mutation = [this, path, mutation = std::move(mutation)](std::optional<StoryRecord>& record,
+                                                                       Transaction& transaction) {
+    return apply_mutation(path, mutation, record, transaction);
   };
-  update_record<StoryRecord>(
-      store_, scope, key, records_.get_stored_record(key), std::move(checked_mutation),
-      [this, key, callback = std::move(callback)](const Result<StoredRecord<StoryRecord>>& stored) {
-        if (!stored) return callback(stored.error());
-        records_.observe_record(key, *stored);
-        callback(records_.find_record(key));
-      });
+  auto on_updated = [this, &scope, path, key,
+                     callback = std::move(callback)](const Result<StoredRecord<StoryRecord>>& stored) {
+    if (!stored) return callback(stored.error());
+    records_.observe_record(key, *stored);
+    if (const StoryRecord* record = records_.find_record(key)) return callback(record);
+    read_retired_record(store_, path, scope.bind([callback](const Result<std::optional<StoryRecord>>& retired) {
+      if (!retired) return callback(retired.error());
+      callback(*retired ? &**retired : nullptr);
+    }));
+  };
+  update_record<StoryRecord>(store_, scope, key, records_.get_stored_record(key), std::move(checked_mutation),
+                             std::move(on_updated));
+}
+
+bool StoryCache::may_be_retired(std::string_view path) const {
+  const StoryRecord* registry = find_story(fmt::format("{}/", get_chronicle_name(path)));
+  return registry != nullptr && get_retired_through(*registry) != Timestamp();
 }
 
 void StoryCache::observe_story(const StoryRecord& record, Revision revision) {

@@ -8,6 +8,7 @@
 
 #include "metadata/batching_store.h"
 #include "metadata/record_cache.h"
+#include "metadata/retired_stories.h"
 #include "schema/quota_messages.h"
 #include "schema/story.h"
 
@@ -19,11 +20,17 @@ class StoryCache {
   StoryCache(Runtime& runtime, MetadataStore& store);
 
   // Runs update_record, and yields the cached record, or null. It is no older than the result of the update.
+  // For a retired story, both `mutation` and `callback` get the substitute of RetiredPaths::find_record, which only a new
+  // story can replace.
   void update_story(const CallbackScope& scope, const std::string& path, RecordMutation<StoryRecord> mutation,
                     Callback<const StoryRecord*> callback);
 
   // Takes a record that another coordinator has read or written at `revision`, unless the cache is newer.
   void observe_story(const StoryRecord& record, Revision revision);
+
+  bool is_loaded() const { return records_.is_loaded() && retired_paths_.is_loaded(); }
+  // Returns false only if the absence of `path` from the cache is not due to a retirement.
+  bool may_be_retired(std::string_view path) const;
 
   const RecordCache<StoryRecord>& get_records() const { return records_; }
   const StoryRecord* find_story(std::string_view path) const;
@@ -45,6 +52,8 @@ class StoryCache {
   std::vector<StoryUsage> list_largest_stories(size_t max_count) const;
 
  private:
+  bool apply_mutation(const std::string& path, const RecordMutation<StoryRecord>& mutation,
+                      std::optional<StoryRecord>& record, Transaction& transaction) const;
   void add_to_indexes(const StoryRecord& record);
   void remove_from_indexes(const StoryRecord& record);
 
@@ -56,6 +65,7 @@ class StoryCache {
   std::unordered_map<StoryId, EventTotals> story_totals_;
   std::map<std::string, EventTotals> chronicle_totals_;
   RecordCache<StoryRecord> records_;
+  RecordCache<RetiredPaths> retired_paths_;  // It may lag, so it only prepares conditional writes.
 };
 
 }  // namespace storylog

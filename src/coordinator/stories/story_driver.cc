@@ -228,7 +228,7 @@ void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waite
       !operations_.contains(path) && delegator_.should_delegate(path)) {
     return delegator_.delegate_creation({path}, [=, this](const Result<void>& /*delegation*/) {
       const StoryRecord* record = context_.stories.find_story(path);
-      if (record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
+      if (record == nullptr) return read_story(path, waiter.wait, waiter.callback);
       waiter.is_satisfied(*record) ? waiter.callback(*record) : add_waiter(path, read_time, waiter);
     });
   }
@@ -241,8 +241,10 @@ void StoryDriver::add_waiter(const std::string& path, Timestamp read_time, Waite
 }
 
 void StoryDriver::notify_waiters(const std::string& path, const Result<void>& progress) {
-  const Result<StoryRecord> record =
-      progress ? Result<StoryRecord>(*context_.stories.find_story(path)) : progress.error();
+  const StoryRecord* cached = context_.stories.find_story(path);
+  // Only a retirement removes a record.
+  const StoryRecord retired{.story = {.path = path}, .state = StoryState::kDeleted};
+  const Result<StoryRecord> record = progress ? Result<StoryRecord>(cached != nullptr ? *cached : retired) : progress.error();
   RunningOperation& running = operations_.at(path);
   for (Waiter& waiter : std::exchange(running.waiters, {})) {
     !record || waiter.is_satisfied(*record) ? waiter.callback(record) : running.waiters.push_back(std::move(waiter));

@@ -8,6 +8,7 @@
 #include "core/coverage.h"
 #include "core/hash.h"
 #include "merger/catalog/catalog_edits.h"
+#include "metadata/retired_stories.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/sealed_record.h"
 
@@ -74,6 +75,8 @@ Result<CatalogVersion> assemble_version(StoryId story, const Entries& entries, c
 void list_version(MetadataStore& metadata, StoryId story, const Callback<CatalogVersion>& callback) {
   STORYLOG_COVER("merger.catalog_chunks_listed");
   metadata.list_keys(make_catalog_key(story), [story, callback](const Result<KeyListing>& listing) {
+    if (listing && listing->entries.empty())
+      return callback(make_error(ErrorCode::kUnavailable, "story {} was retired during the read", story));
     callback(listing ? decode_catalog_listing(story, *listing) : listing.error());
   });
 }
@@ -96,6 +99,31 @@ void fetch_chunks(Runtime& runtime, MetadataStore& metadata, StoryId story, cons
     const Result<CatalogVersion> version = assemble_version(story, *entries, known, missing_keys);
     version ? callback(version) : list_version(metadata, story, callback);
   });
+}
+
+// Requires that the story had neither a head nor an id key.
+void read_retired_version(MetadataStore& metadata, StoryId story, const Callback<CatalogVersion>& callback) {
+  read_record<RetiredIds>(metadata, make_retired_id_key(story), [=](const Result<StoredRecord<RetiredIds>>& table) {
+    if (!table) return callback(table.error());
+    if (!table->record || !table->record->contains(story)) return callback(CatalogVersion{});
+    // The table's revision exceeds those of the story's live records.
+    callback(CatalogVersion{std::make_shared<CatalogRecord>(CatalogRecord{Timestamp::max(), Timestamp::max()}),
+                            {},
+                            table->revision});
+  });
+}
+
+void read_possibly_absent_version(Runtime& runtime, MetadataStore& metadata, StoryId story,
+                                  const Callback<CatalogVersion>& callback) {
+  metadata.get_keys({make_catalog_key(story), make_story_path_key(story)},
+                    [=, &runtime, &metadata](const Result<KeyLookups>& entries) {
+                      if (!entries) return callback(entries.error());
+                      if (const auto& head = entries->front())
+                        return fetch_chunks(runtime, metadata, story, *head, {}, callback);
+                      if (const auto& path = entries->back())
+                        return callback(CatalogVersion{.path_revision = path->revision});
+                      read_retired_version(metadata, story, callback);
+                    });
 }
 
 // Requires either no extents, or at least kMinChunkExtentCount.
@@ -121,10 +149,11 @@ Result<CatalogVersion> decode_catalog_listing(StoryId story, const KeyListing& l
 
 void read_catalog_version(Runtime& runtime, MetadataStore& metadata, StoryId story, const CatalogVersion& known,
                           const Callback<CatalogVersion>& callback) {
+  if (!known.revision) return read_possibly_absent_version(runtime, metadata, story, callback);
   metadata.get_key(make_catalog_key(story), [=, &runtime, &metadata](const Result<std::optional<KeyValue>>& result) {
     if (!result) return callback(result.error());
     const std::optional<KeyValue>& entry = *result;
-    if (!entry) return callback(CatalogVersion{});
+    if (!entry) return read_possibly_absent_version(runtime, metadata, story, callback);
     if (entry->revision == known.revision) return callback(known);
     fetch_chunks(runtime, metadata, story, *entry, known, callback);
   });
@@ -140,6 +169,7 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   head.totals = count_retained_events(record);
   CatalogWrite write{.transaction = {.conditions = {{make_catalog_key(story), previous.revision}}},
                      .version = {std::make_shared<CatalogRecord>(std::move(record))}};
+  if (previous.path_revision) write.transaction.conditions.push_back({make_story_path_key(story), *previous.path_revision});
   Extents previous_extents = previous.record->extents;
   Extents unwritten = write.version.record->extents;
   for (const CatalogChunkReference& reference : previous.chunks) {

@@ -19,6 +19,8 @@ struct CatalogVersion {
   CatalogRecordPointer record = std::make_shared<CatalogRecord>();
   std::vector<CatalogChunkReference> chunks;
   Revision revision;  // Of the head; zero if it is absent.
+  // If the head is absent, that of the story's id key. The first write requires it, so a retired story gets no head.
+  std::optional<Revision> path_revision;
 };
 
 struct CatalogWrite {
@@ -29,7 +31,8 @@ struct CatalogWrite {
 // `listing` has the keys that start with make_catalog_key(story).
 Result<CatalogVersion> decode_catalog_listing(StoryId story, const KeyListing& listing);
 
-// A linearizable read. It does not fetch the chunks that `known`, any earlier version, already has.
+// A linearizable read. It does not fetch the chunks that `known`, any earlier version, already has. A retired story has a
+// deleted record.
 void read_catalog_version(Runtime& runtime, MetadataStore& metadata, StoryId story, const CatalogVersion& known,
                           const Callback<CatalogVersion>& callback);
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <map>
 
 #include "core/secret_file.h"
 #include "metadata/etcd/etcd_watch.h"
@@ -16,6 +17,33 @@ Result<std::optional<KeyValue>> take_first_entry(Result<etcd::RangePage> page) {
   if (page->listing.entries.empty()) return std::nullopt;
   return std::move(page->listing.entries.front());
 }
+
+// Each page of a listing shows a revision between the first page's and `result.revision`, and `changes` has every change
+// in that interval.
+struct PendingListing {
+  std::string prefix;
+  KeyListing result;
+  std::map<std::string, KeyChange> changes;  // The last one of each key.
+
+  void add_changes(const std::vector<KeyChange>& later_changes) {
+    for (const KeyChange& change : later_changes) {
+      if (change.key.starts_with(prefix)) changes.insert_or_assign(change.key, change);
+    }
+    result.revision = later_changes.back().revision;
+  }
+
+  KeyListing take_result() {
+    std::vector<KeyValue>& entries = result.entries;
+    if (changes.empty()) return std::move(result);
+    std::erase_if(entries, [this](const KeyValue& entry) { return changes.contains(entry.key); });
+    const auto unchanged_count = std::ssize(entries);
+    for (auto& [key, change] : changes) {
+      if (change.value) entries.push_back({key, std::move(*change.value), change.revision});
+    }
+    std::ranges::inplace_merge(entries, entries.begin() + unchanged_count, {}, &KeyValue::key);
+    return std::move(result);
+  }
+};
 
 class EtcdStore final : public GuardedStore {
  public:
@@ -99,33 +127,44 @@ class EtcdStore final : public GuardedStore {
     client_.send_request(etcd::kRangeOperation.target, etcd::serialize_request(request), on_reply);
   }
 
-  // Reads the keys from `first_key` on that share the first `prefix_size` bytes of `page_prefix`. Every page is read at
-  // the revision of the first.
+  // etcd may compact the first page's revision before a long listing ends, so the listing follows a watch. That has all
+  // keys, because only a change shows how far a watch has got.
+  void watch_listing(const std::shared_ptr<PendingListing>& listing) {
+    std::unique_ptr<MetadataWatch>& watch = listing_watches_[listing.get()];
+    if (watch) return;
+    watch = watch_keys("", listing->result.revision, [this, listing](const Result<std::vector<KeyChange>>& changes) {
+      if (changes) return listing->add_changes(*changes);
+      listing_watches_.erase(listing.get());
+    });
+  }
+
+  // Reads the listing's keys from `first_key` on.
   //
   // etcd visits every key of a requested range, whatever the limit, so requesting the whole remainder each time would
   // take quadratic time. A page covers only `page_prefix`: the common prefix of the last full page, which is shortened
   // by one byte whenever it has no further keys.
-  void extend_listing(size_t prefix_size, const std::string& page_prefix, const std::string& first_key,
-                      const std::shared_ptr<KeyListing>& listing, Callback<KeyListing> callback,
+  void extend_listing(const std::string& page_prefix, const std::string& first_key,
+                      const std::shared_ptr<PendingListing>& listing, Callback<void> callback,
                       int remaining_retry_count = 0) {
     constexpr int kMaxPageRetryCount = 3;  // After the first page, whose failure discards no work.
     const auto on_page = [=, this, callback = std::move(callback)](Result<etcd::RangePage> page) {
       if (!page && remaining_retry_count == 0) return callback(page.error());
       if (!page)
-        return extend_listing(prefix_size, page_prefix, first_key, listing, callback, remaining_retry_count - 1);
-      if (!listing->revision) listing->revision = page->listing.revision;
+        return extend_listing(page_prefix, first_key, listing, callback, remaining_retry_count - 1);
+      if (!listing->result.revision) listing->result.revision = page->listing.revision;
       std::vector<KeyValue>& entries = page->listing.entries;
       const std::string next_key = entries.empty() ? first_key : entries.back().key + '\0';
       std::string next_prefix = page_prefix.substr(0, page_prefix.size() - 1);
       if (page->has_more && !entries.empty()) {
         const std::string& key = entries.front().key;
         next_prefix.assign(key.begin(), std::ranges::mismatch(key, entries.back().key).in1);
+        watch_listing(listing);
       }
-      std::ranges::move(entries, std::back_inserter(listing->entries));
-      if (!page->has_more && page_prefix.size() == prefix_size) return callback(std::move(*listing));
-      extend_listing(prefix_size, next_prefix, next_key, listing, callback, kMaxPageRetryCount);
+      std::ranges::move(entries, std::back_inserter(listing->result.entries));
+      if (!page->has_more && page_prefix.size() == listing->prefix.size()) return callback({});
+      extend_listing(next_prefix, next_key, listing, callback, kMaxPageRetryCount);
     };
-    read_page(codec_.encode_list_request(page_prefix, first_key, listing->revision), on_page);
+    read_page(codec_.encode_list_request(page_prefix, first_key, listing->result.revision), on_page);
   }
 
   Runtime& runtime_;
@@ -135,6 +174,7 @@ class EtcdStore final : public GuardedStore {
   const Duration watch_probe_interval_;
   etcd::GatewayClient client_;
   std::optional<etcd::RequestGuard> guard_;
+  std::map<const PendingListing*, std::unique_ptr<MetadataWatch>> listing_watches_;
 };
 
 }  // namespace

@@ -39,6 +39,7 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.merger.repair_after, {2s});
   vary_setting(random, options.merger.collect_interval, {1s});
   vary_setting(random, options.merger.scrub_interval, {3s});
+  options.merger.retirement_interval_count = 4;
   vary_setting(random, options.keeper.tombstone_retention, {1s});
   vary_setting(random, options.keeper.id_filter_bytes, {1, 256});
   vary_setting(random, options.merger.min_sliced_id_count, {1, 200});

@@ -64,6 +64,48 @@ TEST_F(EtcdTest, ListsSeveralPagesWithinThePrefixAndTheCluster) {
   EXPECT_TRUE(list_keys("").entries.empty());
 }
 
+// An attempt may fail while the watch lags, or be too short to lose its first revision.
+TEST_F(EtcdTest, ListingOutlivesTheCompactionOfItsFirstRevision) {
+  constexpr size_t kKeyCount = 60'000;
+  constexpr uint64_t kRetainedRevisionCount = 20;
+  start_members(1);
+  for (size_t index = 0; index < kKeyCount;) {
+    std::vector<Transaction::Write> writes(100, {"", "value"});
+    for (auto& write : writes) write.key = fmt::format("a/{:05}", index++);
+    write_keys(writes);
+  }
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, {endpoints});
+  uint64_t write_count = 0;
+  // Each transaction moves one key that precedes all others, and one that follows them.
+  const auto write_and_compact = [&] {
+    const Revision revision = write_keys({{fmt::format("a/!{}", write_count), std::nullopt},
+                                          {fmt::format("a/~{}", write_count), std::nullopt},
+                                          {fmt::format("a/!{}", write_count + 1), ""},
+                                          {fmt::format("a/~{}", write_count + 1), ""}});
+    ++write_count;
+    const json::object compaction{{"revision", revision.value - kRetainedRevisionCount}};
+    std::ignore = wait_for_result<json::object>([&](auto callback) {
+      client.send_request("/v3/kv/compaction", SharedBytes(json::serialize(compaction)), callback);
+    });
+    return revision;
+  };
+  for (int attempt = 0; attempt < 50; ++attempt) {
+    const Revision first_revision = write_and_compact();
+    std::optional<Result<KeyListing>> listing;
+    store->list_keys("a/", [&](Result<KeyListing> result) { listing = std::move(result); });
+    while (!listing) write_and_compact();
+    if (!*listing || (*listing)->revision.value <= first_revision.value + 2 * kRetainedRevisionCount) continue;
+    const std::vector<KeyValue>& entries = (*listing)->entries;
+    ASSERT_EQ(entries.size(), kKeyCount + 2);
+    EXPECT_TRUE(std::ranges::is_sorted(entries, {}, &KeyValue::key));
+    EXPECT_EQ(entries.front().revision, (*listing)->revision);
+    EXPECT_EQ(entries.back().revision, (*listing)->revision);
+    return;
+  }
+  FAIL() << "no listing has outlived its first revision";
+}
+
 TEST_F(EtcdTest, WatchReportsPastAndLiveChangesAfterItsRevision) {
   start_members(1);
   const Revision first_revision = write_keys({{"a/1", "old"}});

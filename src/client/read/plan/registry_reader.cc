@@ -6,6 +6,7 @@
 #include "client/read/plan/layout_refresh.h"
 #include "client/read/scan/event_interleaving.h"
 #include "core/coverage.h"
+#include "core/names.h"
 
 namespace storylog {
 
@@ -46,13 +47,26 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
         context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
     }
     apply_entries();
-    for (const StoryRecord& record : reply->records) apply_record(record, lost_through);
+    for (const StoryRecord& record : reply->records)
+      is_registry_path(record.story.path) ? report_retired_stories(record) : apply_record(record, lost_through);
     has_skipped_entries_ = true;
     open_registry(lost_through);
     context_.schedule_update();
   };
   context_.get_session().call_coordinator(ListStoryRecordsRequest{registry_layout_.story.path},
                                           context_.get_parameters().timeout, scope_.bind(on_reply));
+}
+
+// Their records are gone, and the replaced range may have had their entries.
+void RegistryReader::report_retired_stories(const StoryRecord& registry) {
+  const ReadParameters& parameters = context_.get_parameters();
+  const Timestamp retired_through = registry.deleted_at;  // See get_retired_through.
+  const Timestamp frontier = registry_->get_frontier().timestamp;
+  if (std::max(parameters.start.timestamp, frontier) >= std::min(retired_through, parameters.end) || filter_) return;
+  if (retired_through <= parameters.deleted_through)
+    return context_.get_tracker().add_skipped_story(registry.story.path);
+  context_.report_expired_story(registry.story.path, frontier,
+                                fmt::format("may have had stories that were deleted until {}", retired_through));
 }
 
 void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_through) {
