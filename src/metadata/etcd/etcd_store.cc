@@ -80,7 +80,11 @@ class EtcdStore final : public GuardedStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     const auto read_pages = [this, prefix, callback = std::move(callback)](const Result<json::object>& barrier) {
       if (!barrier) return callback(barrier.error());
-      extend_listing(prefix.size(), prefix, prefix, std::make_shared<KeyListing>(), callback);
+      const auto listing = std::make_shared<PendingListing>(PendingListing{prefix});
+    extend_listing(prefix, prefix, listing, [this, listing, callback = std::move(callback)](const Result<void>& result) {
+      listing_watches_.erase(listing.get());
+      callback(result ? Result<KeyListing>(listing->take_result()) : result.error());
+    });
     };
     guard_ ? guard_->send_reads({}, read_pages) : read_pages(json::object());
   }

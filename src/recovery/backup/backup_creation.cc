@@ -19,7 +19,24 @@ constexpr int kMaxTailListingCount = 10;
 
 struct CreationState : CreatedBackup {
   bool has_finished_pass = false;  // One has copied all objects that it listed.
+  bool has_failed_pass = false;
+  CopyTally tally;
+
+  CreatedBackup take_result() {
+    copied_object_count = tally.permanent_object_count;
+    copied_bytes = tally.permanent_bytes;
+    for (const std::string& key : tally.other_keys) {
+      const auto object = backup.objects.find(key);
+      copied_object_count += object != backup.objects.end() ? 1 : 0;
+      copied_bytes += object != backup.objects.end() ? object->second.size_bytes : 0;
+    }
+    return std::move(static_cast<CreatedBackup&>(*this));
+  }
 };
+
+bool is_metadata_key(std::string_view key) {
+  return key.starts_with(kMetadataPrefix.name) || key.starts_with(kEmptyTailPrefix.name);
+}
 
 std::set<std::string> describe_losses(const std::vector<ArchiveLoss>& losses) {
   std::set<std::string> descriptions;
@@ -47,15 +64,12 @@ class BackupPass {
         location_(location),
         request_(request),
         result_(result),
-        pass_index_(pass_index),
+        is_metadata_suspect_(result.has_failed_pass || std::ranges::any_of(result.losses, [](const ArchiveLoss& loss) {
+          return !loss.object_key || is_metadata_key(*loss.object_key);
+        })),
         suspect_files_(list_lost_files(result.losses)),
         lock_(location, BackupLock::Kind::kCreation, request.random_bits + pass_index, request.lock_lease) {
     result_.backup = {.manifest = {.cluster = request.cluster}};
-  }
-
-  ~BackupPass() {
-    result_.copied_object_count += copier_ ? copier_->get_copied_object_count() : 0;
-    result_.copied_bytes += copier_ ? copier_->get_copied_bytes() : 0;
   }
 
   Result<void> copy_archive() {
@@ -110,7 +124,7 @@ class BackupPass {
   Result<void> list_stored_objects() {
     Result<std::set<std::string>> keys = read_deletion_intents(location_);
     if (!keys) return keys.error();
-    copier_.emplace(archive_, location_, lock_, std::move(*keys));
+    copier_.emplace(archive_, location_, lock_, result_.tally, std::move(*keys));
     const Result<std::vector<ObjectInfo>> listing = list_all_prefixes(location_, kStoredObjectPrefix);
     if (!listing) return listing.error();
     for (const ObjectInfo& stored : *listing) {
@@ -209,9 +223,7 @@ class BackupPass {
   // A damaged stored copy may be the reason why the previous pass has failed.
   bool needs_new_copy(const std::string& key) const {
     if (request_.copies_all && !result_.has_finished_pass) return true;
-    if (pass_index_ == 0) return false;
-    return key.starts_with(kMetadataPrefix.name) || key.starts_with(kEmptyTailPrefix.name) ||
-           suspect_files_.contains(parse_object_file(key));
+    return is_metadata_key(key) ? is_metadata_suspect_ : suspect_files_.contains(parse_object_file(key));
   }
 
   // An archive stores other bytes under a key only when it derives a summary or a manifest again, from fewer entries.
@@ -269,7 +281,7 @@ class BackupPass {
   ObjectStore& location_;
   const BackupRequest& request_;
   CreationState& result_;
-  const int pass_index_;
+  const bool is_metadata_suspect_;
   const std::set<SegmentFileId> suspect_files_;
   BackupLock lock_;
   std::multimap<std::string, BackupObject> stored_objects_;  // By their keys in the archive.
@@ -286,8 +298,8 @@ Result<CreatedBackup> create_backup(ObjectStore& archive, ObjectStore& location,
   std::set<std::string> previous_losses;
   for (int pass_index = 0, failure_count = 0; pass_index < kMaxPassCount; ++pass_index) {
     if (pass_index > 0) std::this_thread::sleep_for(request.pass_interval);
-    std::optional<BackupPass> pass(std::in_place, archive, location, request, pass_index, result);
-    Result<void> status = pass->copy_archive();
+    BackupPass pass(archive, location, request, pass_index, result);
+    Result<void> status = pass.copy_archive();
     if (status) {
       // The cluster deletes an object only after its metadata or another object makes up for it, so a loss that the
       // next pass has too is the archive's own.
@@ -298,10 +310,10 @@ Result<CreatedBackup> create_backup(ObjectStore& archive, ObjectStore& location,
         previous_losses = std::move(losses);
         continue;
       }
-      status = pass->commit_backup();
+      status = pass.commit_backup();
     }
-    pass.reset();
-    if (status) return CreatedBackup(std::move(result));
+    if (status) return result.take_result();
+    result.has_failed_pass = true;
     if (++failure_count == kMaxFailedPassCount) return status.error();
     STORYLOG_LOG(kWarning, "repeating the pass over the archive: {}", status.error().message);
   }

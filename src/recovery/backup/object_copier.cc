@@ -1,5 +1,6 @@
 #include "recovery/backup/object_copier.h"
 
+#include "merger/files/pack_key.h"
 #include "recovery/backup/backup_verification.h"
 
 namespace storylog {
@@ -20,8 +21,14 @@ Result<std::optional<BackupObject>> ObjectCopier::copy_object(const ObjectInfo& 
     Result<BackupObject> object = store_object(listed.key, *content, !has_valid_checksums(listed.key, *content));
     if (!object) return object.error();
     copy = std::move(*object);
-    ++copied_object_count_;
-    copied_bytes_ += listed.size_bytes;
+    const std::optional<Extent> pack = parse_pack_key(listed.key);
+    const std::scoped_lock lock(tally_.mutex);
+    if (pack && pack->is_permanent()) {
+      ++tally_.permanent_object_count;
+      tally_.permanent_bytes += listed.size_bytes;
+    } else {
+      tally_.other_keys.insert(listed.key);
+    }
     return {};
   });
   if (!status) return status.error();

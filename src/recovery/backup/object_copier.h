@@ -1,6 +1,6 @@
 #pragma once
 
-#include <atomic>
+#include <mutex>
 #include <optional>
 
 #include "recovery/backup/backup_lock.h"
@@ -10,12 +10,20 @@
 
 namespace storylog {
 
+// What all passes of a backup have copied. The cluster may replace or delete an object before the last one.
+struct CopyTally {
+  std::mutex mutex;
+  uint64_t permanent_object_count = 0;  // Of permanent packs, which are too many to name.
+  uint64_t permanent_bytes = 0;
+  std::set<std::string> other_keys;
+};
+
 // Writes the stored objects of one pass of a backup. Blocks. Thread-safe.
 class ObjectCopier {
  public:
   // The references must outlive the copier. `lock` is held. For `deletable_keys`, see DeletionIntent.
-  ObjectCopier(ObjectStore& archive, ObjectStore& location, BackupLock& lock, std::set<std::string> deletable_keys)
-      : archive_(archive), location_(location), lock_(lock), deletable_keys_(std::move(deletable_keys)) {}
+  ObjectCopier(ObjectStore& archive, ObjectStore& location, BackupLock& lock, CopyTally& tally, std::set<std::string> deletable_keys)
+      : archive_(archive), location_(location), lock_(lock), tally_(tally), deletable_keys_(std::move(deletable_keys)) {}
 
   // Returns the object that the listed key of the location holds, if a backup may use it without reading it.
   std::optional<BackupObject> parse_reusable_key(const ObjectInfo& stored) const;
@@ -26,17 +34,13 @@ class ObjectCopier {
   // Returns whether the stored copy of `object` matches its hash.
   Result<bool> check_stored_copy(const BackupObject& object);
 
-  uint64_t get_copied_object_count() const { return copied_object_count_; }
-  uint64_t get_copied_bytes() const { return copied_bytes_; }
-
  private:
   ObjectStore& archive_;
   ObjectStore& location_;
   BackupLock& lock_;
+  CopyTally& tally_;
   const std::set<std::string> deletable_keys_;
   ByteBudget budget_{kMaxTransferBytes};
-  std::atomic<uint64_t> copied_object_count_ = 0;
-  std::atomic<uint64_t> copied_bytes_ = 0;
 };
 
 }  // namespace storylog

@@ -104,7 +104,9 @@ TEST_F(BackupTest, StoryThatIsDeletedAndCollectedDuringTheCopyIsDeletedInTheBack
     delete_object_and_summary(first_);
     return Result<void>();
   };
-  EXPECT_EQ(load_story(make_backup().backup).record.state, StoryState::kDeleted);
+  const CreatedBackup created = make_backup();
+  EXPECT_EQ(load_story(created.backup).record.state, StoryState::kDeleted);
+  EXPECT_EQ(created.copied_object_count, created.backup.manifest.object_count);  // Although it took two passes.
 }
 
 TEST_F(BackupTest, EmptyTailThatIsReplacedDuringTheCopyIsNotLost) {

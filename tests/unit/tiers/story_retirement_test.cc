@@ -1,0 +1,188 @@
+// Deleted stories leave the metadata store, and every answer stays the same.
+#include "archive_reader/archive_replay.h"
+#include "client/read/range_reader.h"
+#include "merger/catalog/catalog.h"
+#include "merger/catalog/catalog_edits.h"
+#include "metadata/retired_stories.h"
+#include "schema/creation_messages.h"
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+class StoryRetirement : public ArchiveCluster {
+ protected:
+  StoryRetirement() { options_.retirement_interval_count = 8; }
+
+  template <typename Request>
+  Result<typename Request::Reply> call_coordinator(const Request& request) {
+    return wait_for_result<typename Request::Reply>(
+        [&](auto callback) { session_->call_coordinator(request, 30s, callback); });
+  }
+
+  bool has_key(const std::string& key) { return !simulator_.get_metadata().list_keys(key).entries.empty(); }
+  bool has_keys(StoryId story) { return has_key(make_story_path_key(story)) || has_key(make_catalog_key(story)); }
+
+  void delete_story(StoryId story) { ASSERT_TRUE(call_coordinator(DeleteStoryRequest{kStoryPath, story})); }
+
+  void wait_until_retired(StoryId story) {
+    for (int attempt = 0; has_keys(story); ++attempt) {
+      ASSERT_LT(attempt, 600);
+      simulator_.run_for(1s);
+    }
+  }
+
+  StoryId recreate_story() {
+    EXPECT_TRUE(call_coordinator(CreateStoryRequest{kStoryPath}));
+    return call_coordinator(ResolveStoryRequest{kStoryPath})->layout.story.id;
+  }
+
+  template <typename T>
+  static std::string describe_result(const Result<T>& result) {
+    return result ? "success" : result.error().message;
+  }
+
+  std::string replay_source(const std::string& source, Timestamp start) {
+    SimulatedProcess& process = simulator_.start_process(fmt::format("reader-{}", ++reader_count_));
+    RangeReader reader(process.emplace<Session>(process, cluster_->get_coordinators()), std::vector{source},
+                       ReplayOptions{.start = start});
+    Result<EventBatch> batch = EventBatch();
+    while (batch && !batch->verdict) batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+    return batch ? "success" : std::string(get_error_name(batch.error().code));
+  }
+
+  std::string replay_archive(const std::string& source, Timestamp start) {
+    const auto scan = start_archive_replay(store_, {source}, {.start = start}, std::nullopt, start);
+    Result<EventBatch> batch = scan ? Result<EventBatch>(EventBatch()) : scan.error();
+    while (batch && !batch->verdict) batch = (*scan)->read_batch();
+    return batch ? "success" : std::string(get_error_name(batch.error().code));
+  }
+
+  // `later_time` follows the deletion.
+  std::vector<std::string> collect_answers(Timestamp later_time) {
+    const StoryId story = layout_.story.id;
+    const Timestamp start = layout_.story.created_at;
+    return {describe_result(call_coordinator(ResolveStoryRequest{kStoryPath})),
+            describe_result(call_coordinator(ResolveStoryRequest{kStoryPath, /*creates_if_missing=*/true})),
+            describe_result(call_coordinator(ResolveStoryRequest{.path = kStoryPath, .expected_story = story})),
+            describe_result(call_coordinator(ResolveStoryRequest{"project/absent"})),
+            describe_result(call_coordinator(DescribeStoryRequest{kStoryPath})),
+            describe_result(call_coordinator(DeleteStoryRequest{kStoryPath, story})),
+            describe_result(call_coordinator(SetRetentionRequest{kStoryPath, 1h})),
+            describe_result(call_coordinator(CreateStoryRequest{.path = kStoryPath, .change_count = 0})),
+            call_coordinator(GetStoryRequest{story})->status.is_deleted ? "deleted" : "live",
+            std::to_string(call_coordinator(GetChangeCountRequest{ChangeTarget::kStory, kStoryPath})->change_count),
+            replay_source(kStoryPath, start),
+            replay_source("project", start),
+            replay_source("project", later_time),
+            replay_archive(kStoryPath, start),
+            replay_archive("project", start)};
+  }
+
+  int reader_count_ = 0;
+};
+
+TEST_F(StoryRetirement, ChangesNoAnswer) {
+  scenario_.coordinator_count = 3;
+  start_and_archive_events();
+  const std::string object_key = make_archive_key(get_catalog_record().extents.at(0));
+  delete_story(layout_.story.id);
+  simulator_.run_for(20s);
+  const Timestamp later_time = session_->estimate_cluster_time() - 15s;
+  const std::vector<std::string> answers = collect_answers(later_time);
+  EXPECT_THAT(std::span(answers).last(5), testing::ElementsAre("EXPIRED", "EXPIRED", "success", "EXPIRED", "EXPIRED"));
+  ASSERT_TRUE(has_key(make_story_key(kStoryPath)));
+
+  wait_until_retired(layout_.story.id);
+  simulator_.run_for(5s);
+  EXPECT_FALSE(objects_.contains(object_key));
+  EXPECT_EQ(collect_answers(later_time), answers);
+  restart_nodes();
+  EXPECT_EQ(collect_answers(later_time), answers);
+  simulator_.run_for(2min);
+  EXPECT_FALSE(has_keys(layout_.story.id) || has_key(make_story_key(kStoryPath)));
+}
+
+TEST_F(StoryRetirement, LaterStoryOfThePathStartsAtTheDeletion) {
+  start_and_archive_events();
+  delete_story(layout_.story.id);
+  wait_until_retired(layout_.story.id);
+  const StoryId second = recreate_story();
+  EXPECT_EQ(replay_source(kStoryPath, layout_.story.created_at), "EXPIRED");
+  EXPECT_EQ(call_coordinator(GetChangeCountRequest{ChangeTarget::kStory, kStoryPath})->change_count, 3);
+
+  delete_story(second);
+  const StoryId third = recreate_story();
+  wait_until_retired(second);
+  EXPECT_TRUE(call_coordinator(GetStoryRequest{second})->status.is_deleted);
+  EXPECT_TRUE(call_coordinator(GetStoryRequest{third})->layout);
+}
+
+TEST_F(StoryRetirement, CoordinatorWithAnOutdatedTableCreatesNoStoryForALateWriter) {
+  scenario_.coordinator_count = 3;
+  start_cluster();
+  const Host& lagging = *std::ranges::find(cluster_->get_hosts(), NodeRole::kCoordinator, &Host::role);
+  simulator_.get_metadata().suspend_watches(lagging.get_name());
+  const std::string path = "other/late";
+  const auto call_last_coordinator = [this]<typename Request>(const Request& request) {
+    return wait_for_result<typename Request::Reply>([&](auto callback) {
+      session_->get_rpc_client().call(cluster_->get_coordinators().back(), request, 30s, callback);
+    });
+  };
+  const StoryId story = call_last_coordinator(ResolveStoryRequest{path, true})->layout.story.id;
+  ASSERT_TRUE(call_last_coordinator(DeleteStoryRequest{path, story}));
+  wait_until_retired(story);
+  std::ignore = wait_for_result<DelegateCreationReply>([&](auto callback) {
+    session_->get_rpc_client().call(cluster_->get_coordinators().front(), DelegateCreationRequest{path}, 30s, callback);
+  });
+  EXPECT_FALSE(has_key(make_story_key(path)));
+}
+
+TEST_F(StoryRetirement, PausedMergerPublishesNothing) {
+  start_cluster();
+  SimulatedProcess& process = simulator_.start_process("paused-merger");
+  Catalog& catalog = process.emplace<Catalog>(process, process.get_metadata());
+  const StoryId story = layout_.story.id;
+  const auto read_record = [&] {
+    return *wait_for_result<CatalogRecordPointer>(
+        [&](auto callback) { catalog.read_record(story, Freshness::kCurrent, callback); });
+  };
+  ASSERT_TRUE(read_record()->extents.empty());
+  delete_story(story);
+  wait_until_retired(story);
+  const auto publish_extent = [](StoryId, CatalogRecord& record) {
+    return append_extent(record, {.end = make_timestamp(5), .empty_through = make_timestamp(5)});
+  };
+  EXPECT_TRUE(wait_for_result<void>([&](auto callback) {
+    catalog.update_records({story}, publish_extent, [callback](const CatalogRecords&) { callback({}); });
+  }));
+  EXPECT_FALSE(has_keys(story));
+  EXPECT_TRUE(read_record()->is_deleted());
+}
+
+TEST_F(StoryRetirement, WaitsUntilTheRegistryHasArchivedTheTombstone) {
+  start_and_archive_events();
+  store_.set_full(true);
+  delete_story(layout_.story.id);
+  simulator_.run_for(3min);
+  EXPECT_TRUE(has_key(make_story_key(kStoryPath)));
+  store_.set_full(false);
+  wait_until_retired(layout_.story.id);
+}
+
+TEST_F(StoryRetirement, ReadAcrossALostRangeOfTheRegistryReportsThePossibleDeletion) {
+  start_and_archive_events();
+  delete_story(layout_.story.id);
+  wait_until_retired(layout_.story.id);
+  simulator_.run_for(10s);
+  const Timestamp later_time = session_->estimate_cluster_time() - 5s;
+  erase_objects("segments/");
+  erase_objects("packs/");
+  restart_nodes();
+  EXPECT_EQ(replay_source("project", layout_.story.created_at), "EXPIRED");
+  EXPECT_EQ(replay_archive("project", layout_.story.created_at), "EXPIRED");
+  EXPECT_EQ(replay_source("project", later_time), "success");
+}
+
+}  // namespace
+}  // namespace storylog::simulation
