@@ -1,1 +1,1 @@
-storylog_add_test(tiers storylog_simulation_harness)
+storylog_add_test(tiers storylog_simulation_harness storylog_archive_reader)
