@@ -20,6 +20,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [replication](replication.md): Why failover uses epochs in etcd
 - [machines](machines.md): Why two copies count only on two machines
+- [zones](zones.md): Surviving the loss of a zone, and reporting when a cluster would not
+- [http-proxies](http-proxies.md): Readiness, graceful stops and heartbeats behind a load balancer
 - [corrupted-log-end](corrupted-log-end.md): Telling corruption from a torn write
 - [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
 - [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs
@@ -89,6 +91,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [tier-catalog](tier-catalog.md): The catalog, and the handoff between tiers
 - [merger-cost](merger-cost.md): What an event costs a merger
 - [archive-grace](archive-grace.md): An archive that loses confirmed uploads
+- [packs](packs.md): One story per archive object, published after its grace period
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted

@@ -98,10 +98,11 @@ def test_first_status_reports_a_kind_of_request_that_fails(proxy, proxy_settings
     wait_for_health(cluster)
 
 
-def test_archive_that_takes_330_ms_per_request_is_healthy(proxy, proxy_settings, start_cluster):
+@pytest.mark.parametrize("latency_seconds", [0.33, 1.2])
+def test_slow_archive_is_healthy(proxy, proxy_settings, start_cluster, latency_seconds):
     cluster = start_cluster(settings=proxy_settings)
     wait_for_health(cluster)
-    proxy.latency_seconds = 0.33
+    proxy.latency_seconds = latency_seconds
     wait_for_health(cluster)
 
 
@@ -117,12 +118,17 @@ def test_merger_stops_without_waiting_for_a_request_that_hangs(proxy, proxy_sett
 
 
 def test_scrubber_reports_objects_that_it_cannot_read(proxy, proxy_settings, start_cluster):
-    tier_settings = {"tiers.merge_after": "200ms", "tiers.archive_after": "300ms", "tiers.scrub_interval": "1s"}
+    tier_settings = {
+        "tiers.merge_after": "200ms",
+        "tiers.archive_after": "300ms",
+        "tiers.archive_grace": "300ms",
+        "tiers.scrub_interval": "1s",
+    }
     cluster = start_cluster(settings=proxy_settings | tier_settings)
     [result] = cluster.append_events("lab/story", [{"payload": "first"}])
     cluster.wait_for_watermark_above("lab/story", "archived_through", result["timestamp"])
-    with proxy.fail_requests(r"GET /\w+/segments/"):
-        wait_until(lambda: re.search("cannot verify .* segments/.*status=403", get_problems(cluster)))
+    with proxy.fail_requests(r"GET /\w+/packs/"):
+        wait_until(lambda: re.search("cannot verify .* packs/.*status=403", get_problems(cluster)))
         assert "lost" not in get_problems(cluster)
-        assert "cannot verify archive object segments/" in cluster.read_log("merger-0") + cluster.read_log("merger-1")
+        assert "cannot verify archive object packs/" in cluster.read_log("merger-0") + cluster.read_log("merger-1")
     wait_for_health(cluster)
