@@ -7,6 +7,7 @@
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "metadata/retention.h"
+#include "metadata/retired_stories.h"
 #include "schema/route_messages.h"
 
 namespace storylog::keeper {
@@ -95,14 +96,26 @@ void StoryStateService::start_store_read() {
           entries ? make_state_reply(lookup->request, entries->front(), entries->at(story_key_index),
                                      entries->at(path_key_index))
                   : entries.error();
-      if (reply || reply.error().code == ErrorCode::kNotFound) {
+      if (reply) {
         finish_lookup(*lookup, reply);
+      } else if (reply.error().code == ErrorCode::kNotFound) {
+        check_retirement(lookup);
       } else if (lookup->coordinator_timer->is_pending()) {
         lookup->coordinator_timer->cancel();
         ask_coordinator(lookup);
       }
     }
     start_store_read();
+  }));
+}
+
+void StoryStateService::check_retirement(const SharedLookup& lookup) {
+  check_story_retired(metadata_, lookup->request.story, scope_.bind([this, lookup](const Result<bool>& is_retired) {
+    if (is_retired && *is_retired) return finish_lookup(*lookup, GetStoryStateReply{.is_deleted = true});
+    if (is_retired) return finish_lookup(*lookup, make_not_found_error(lookup->request));
+    if (!lookup->coordinator_timer->is_pending()) return;
+    lookup->coordinator_timer->cancel();
+    ask_coordinator(lookup);
   }));
 }
 

@@ -33,6 +33,7 @@ class StoryStateService {
 
   void handle_request(GetStoryStateRequest request, Responder<GetStoryStateReply> responder);
   void start_store_read();
+  void check_retirement(const SharedLookup& lookup);
   void ask_coordinator(const SharedLookup& lookup);
   void finish_lookup(Lookup& lookup, const Result<GetStoryStateReply>& reply);
 

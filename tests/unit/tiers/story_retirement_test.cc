@@ -5,6 +5,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "metadata/retired_stories.h"
 #include "schema/creation_messages.h"
+#include "schema/story_state_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
@@ -71,6 +72,10 @@ class StoryRetirement : public ArchiveCluster {
             describe_result(call_coordinator(SetRetentionRequest{kStoryPath, 1h})),
             describe_result(call_coordinator(CreateStoryRequest{.path = kStoryPath, .change_count = 0})),
             call_coordinator(GetStoryRequest{story})->status.is_deleted ? "deleted" : "live",
+            describe_result(wait_for_result<GetStoryStateReply>([&](auto callback) {
+              const Address& keeper = layout_.routes.front().keepers.front().address;
+              session_->get_rpc_client().call(keeper, GetStoryStateRequest{kStoryPath, story}, 10s, callback);
+            })),
             std::to_string(call_coordinator(GetChangeCountRequest{ChangeTarget::kStory, kStoryPath})->change_count),
             replay_source(kStoryPath, start),
             replay_source("project", start),
@@ -176,7 +181,6 @@ TEST_F(StoryRetirement, ReadAcrossALostRangeOfTheRegistryReportsThePossibleDelet
   wait_until_retired(layout_.story.id);
   simulator_.run_for(10s);
   const Timestamp later_time = session_->estimate_cluster_time() - 5s;
-  erase_objects("segments/");
   erase_objects("packs/");
   restart_nodes();
   EXPECT_EQ(replay_source("project", layout_.story.created_at), "EXPIRED");
