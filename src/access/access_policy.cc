@@ -2,8 +2,8 @@
 
 #include "core/names.h"
 #include "metadata/keys.h"
-#include "metadata/retired_stories.h"
 #include "metadata/records.h"
+#include "metadata/retired_stories.h"
 #include "rpc/relay_messages.h"
 #include "schema/admin_messages.h"
 #include "schema/append_messages.h"
@@ -192,7 +192,8 @@ void AccessPolicy::authorize_missing_story(StoryId story, IncomingRequest&& requ
   auto on_checked = [this, story, request = std::move(request)](const Result<bool>& is_retired) mutable {
     --path_lookup_count_;
     if (!is_retired) return request.channel.send_error(is_retired.error());
-    if (!*is_retired) return request.channel.send_error(make_error(ErrorCode::kNotFound, "no story has the id {}", story));
+    if (!*is_retired)
+      return request.channel.send_error(make_error(ErrorCode::kNotFound, "no story has the id {}", story));
     if (request.method == GetStoryRequest::kMethod) return server_.dispatch_request(std::move(request));
     request.channel.send_error({ErrorCode::kExpired, "the story was deleted"});
   };

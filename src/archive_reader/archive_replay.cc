@@ -121,7 +121,8 @@ class ArchivePlanner {
     if (replaced == replaced_ranges_.end() ||
         std::max(start_, replaced->second.front().start) >= std::min(end_, retired_through))
       return {};
-    return skip_story(registry.story.path, fmt::format("may have had stories that were deleted until {}", retired_through),
+    return skip_story(registry.story.path,
+                      fmt::format("may have had stories that were deleted until {}", retired_through),
                       options_.skip_expired || !options_.start);
   }
 

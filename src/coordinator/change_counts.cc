@@ -27,10 +27,11 @@ void send_story_change_count(MetadataStore& metadata, const std::string& path,
     if (!record) return responder.send_error(record.error());
     responder.send_reply({*record ? (*record)->change_count : 0});
   };
-  read_record<StoryRecord>(metadata, make_story_key(path), [=, &metadata](const Result<StoredRecord<StoryRecord>>& stored) {
-    if (!stored) return responder.send_error(stored.error());
-    stored->record ? send_count(stored->record) : read_retired_record(metadata, path, send_count);
-  });
+  read_record<StoryRecord>(
+      metadata, make_story_key(path), [=, &metadata](const Result<StoredRecord<StoryRecord>>& stored) {
+        if (!stored) return responder.send_error(stored.error());
+        stored->record ? send_count(stored->record) : read_retired_record(metadata, path, send_count);
+      });
 }
 
 }  // namespace

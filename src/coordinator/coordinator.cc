@@ -74,8 +74,7 @@ class Coordinator::Implementation {
   }
 
   void finish_round() {
-    if (!services_ && context_.cluster.is_loaded() && context_.stories.is_loaded() &&
-        context_.quotas.is_loaded()) {
+    if (!services_ && context_.cluster.is_loaded() && context_.stories.is_loaded() && context_.quotas.is_loaded()) {
       services_.emplace(context_, driver_, election_);
     }
     if (services_ && election_.is_elected()) {

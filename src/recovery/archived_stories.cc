@@ -18,7 +18,13 @@ namespace {
 constexpr size_t kPackSearchThreadCount = 64;
 constexpr size_t kMaxRoutinelyReadObjectCount = 256;  // Of shared objects, in a replay.
 
-Result<void> add_shared_objects(ObjectStore& store, StoredFiles& files) {
+Result<void> add_shared_objects(ObjectStore& store, bool may_omit_objects, StoredFiles& files) {
+  if (may_omit_objects) {
+    const Result<std::vector<ObjectInfo>> sample = store.list_range("segments/", "", kMaxRoutinelyReadObjectCount + 1);
+    if (!sample) return sample.error();
+    files.omits_shared_objects = sample->size() > kMaxRoutinelyReadObjectCount;
+    if (files.omits_shared_objects) return {};
+  }
   const Result<std::vector<size_t>> indexes = list_used_directories(store);
   if (!indexes) return indexes.error();
   std::mutex mutex;
@@ -117,12 +123,8 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
   StoredFiles files{.empty_tails = std::move(tails->tails)};
-  if (may_omit_shared_objects && !has_unverified_history(*mirror)) {
-    const Result<std::vector<ObjectInfo>> sample = store.list_range("segments/", "", kMaxRoutinelyReadObjectCount + 1);
-    if (!sample) return sample.error();
-    files.omits_shared_objects = sample->size() > kMaxRoutinelyReadObjectCount;
-  }
-  if (auto added = files.omits_shared_objects ? Result<void>() : add_shared_objects(store, files); !added)
+  if (auto added = add_shared_objects(store, may_omit_shared_objects && !has_unverified_history(*mirror), files);
+      !added)
     return added.error();
 
   ArchiveContent content{.mirror_position = mirror->position, .damaged_tail_keys = std::move(tails->damaged_keys)};

@@ -38,7 +38,8 @@ using OtherTypes =
     boost::mp11::mp_list<rpc::RelayRequest, rpc::RelayedRequest, ReadPosition, CursorExtension, SavedTimeRecord,
                          BalancerLease, ArchiveRecord, EmptyTailList, FileSummary, ArchiveScrubState, ClusterRecord,
                          MirrorObject, NodeReport, ReportHeader, LostNodes, RecoverySeal, RecoveryProgress,
-                         RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent, RetiredIds, RetiredPaths>;
+                         RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent,
+                         RetiredIds, RetiredPaths>;
 
 // Has one line for each struct: its name, its method, its fields, and the encoding of a value that follows from the
 // field numbers. A nested struct is empty in that value, since it has its own line.

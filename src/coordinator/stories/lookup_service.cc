@@ -119,7 +119,8 @@ void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,
   context_.confirmer.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
     if (!is_cache_current) return responder.send_error(is_cache_current.error());
     if (context_.stories.find_story(request.path) != nullptr) return resolve_story(request, responder);
-    if (*is_cache_current && !context_.stories.may_be_retired(request.path)) return report_missing_story(request, responder);
+    if (*is_cache_current && !context_.stories.may_be_retired(request.path))
+      return report_missing_story(request, responder);
     driver_.read_story(request.path, StoryDriver::Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
       const bool is_missing = !record && record.error().code == ErrorCode::kNotFound;
       is_missing ? report_missing_story(request, responder) : make_resolve_sender(request, responder)(record);
@@ -160,7 +161,8 @@ void LookupService::create_delegated_story(const DelegateCreationRequest& reques
     responder.send_reply({stored.record.value_or(record), stored.revision});
   };
   const StoryRecord* cached = context_.stories.find_story(request.path);
-  if (!request.settings && cached != nullptr && cached->state != StoryState::kCreating) return send_cached_record(*cached);
+  if (!request.settings && cached != nullptr && cached->state != StoryState::kCreating)
+    return send_cached_record(*cached);
   driver_.create_story_locally(request, [=](const Result<StoryRecord>& record) {
     record ? send_cached_record(*record) : responder.send_error(record.error());
   });

@@ -47,10 +47,11 @@ typename Map::mapped_type get_value_or_zero(const Map& map, const typename Map::
 
 StoryCache::StoryCache(Runtime& runtime, MetadataStore& store)
     : store_(runtime, store),
-      records_(runtime, store, kStoryPrefix, [this](const StoryRecord* previous, const StoryRecord* current) {
-        if (previous != nullptr) remove_from_indexes(*previous);
-        if (current != nullptr) add_to_indexes(*current);
-      }),
+      records_(runtime, store, kStoryPrefix,
+               [this](const StoryRecord* previous, const StoryRecord* current) {
+                 if (previous != nullptr) remove_from_indexes(*previous);
+                 if (current != nullptr) add_to_indexes(*current);
+               }),
       retired_paths_(runtime, store, kRetiredPathPrefix) {}
 
 bool StoryCache::apply_mutation(const std::string& path, const RecordMutation<StoryRecord>& mutation,

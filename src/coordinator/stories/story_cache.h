@@ -20,8 +20,8 @@ class StoryCache {
   StoryCache(Runtime& runtime, MetadataStore& store);
 
   // Runs update_record, and yields the cached record, or null. It is no older than the result of the update.
-  // For a retired story, both `mutation` and `callback` get the substitute of RetiredPaths::find_record, which only a new
-  // story can replace.
+  // For a retired story, both `mutation` and `callback` get the substitute of RetiredPaths::find_record, which only a
+  // new story can replace.
   void update_story(const CallbackScope& scope, const std::string& path, RecordMutation<StoryRecord> mutation,
                     Callback<const StoryRecord*> callback);
 

@@ -244,7 +244,8 @@ void StoryDriver::notify_waiters(const std::string& path, const Result<void>& pr
   const StoryRecord* cached = context_.stories.find_story(path);
   // Only a retirement removes a record.
   const StoryRecord retired{.story = {.path = path}, .state = StoryState::kDeleted};
-  const Result<StoryRecord> record = progress ? Result<StoryRecord>(cached != nullptr ? *cached : retired) : progress.error();
+  const Result<StoryRecord> record =
+      progress ? Result<StoryRecord>(cached != nullptr ? *cached : retired) : progress.error();
   RunningOperation& running = operations_.at(path);
   for (Waiter& waiter : std::exchange(running.waiters, {})) {
     !record || waiter.is_satisfied(*record) ? waiter.callback(record) : running.waiters.push_back(std::move(waiter));

@@ -159,7 +159,8 @@ std::vector<Catalog::Batch> Catalog::apply_mutation(const Versions& versions, Fr
     CatalogWrite write = make_catalog_write(story, version, std::move(record));
     // A conflict fails the whole transaction, and chunks can fill one.
     const bool needs_own_batch = has_other_writers || write.transaction.writes.size() > 1;
-    if (shared_batch.transaction.conditions.size() + write.transaction.conditions.size() > Transaction::kMaxOperationCount)
+    if (shared_batch.transaction.conditions.size() + write.transaction.conditions.size() >
+        Transaction::kMaxOperationCount)
       batches.push_back(std::exchange(shared_batch, {}));
     (needs_own_batch ? batches.emplace_back() : shared_batch).add_write(story, std::move(write));
     if (shared_batch.size_bytes >= Transaction::kMaxSizeBytes / 4) {

@@ -107,9 +107,8 @@ void read_retired_version(MetadataStore& metadata, StoryId story, const Callback
     if (!table) return callback(table.error());
     if (!table->record || !table->record->contains(story)) return callback(CatalogVersion{});
     // The table's revision exceeds those of the story's live records.
-    callback(CatalogVersion{std::make_shared<CatalogRecord>(CatalogRecord{Timestamp::max(), Timestamp::max()}),
-                            {},
-                            table->revision});
+    callback(CatalogVersion{
+        std::make_shared<CatalogRecord>(CatalogRecord{Timestamp::max(), Timestamp::max()}), {}, table->revision});
   });
 }
 
@@ -169,7 +168,8 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   head.totals = count_retained_events(record);
   CatalogWrite write{.transaction = {.conditions = {{make_catalog_key(story), previous.revision}}},
                      .version = {std::make_shared<CatalogRecord>(std::move(record))}};
-  if (previous.path_revision) write.transaction.conditions.push_back({make_story_path_key(story), *previous.path_revision});
+  if (previous.path_revision)
+    write.transaction.conditions.push_back({make_story_path_key(story), *previous.path_revision});
   Extents previous_extents = previous.record->extents;
   Extents unwritten = write.version.record->extents;
   for (const CatalogChunkReference& reference : previous.chunks) {

@@ -31,8 +31,8 @@ struct CatalogWrite {
 // `listing` has the keys that start with make_catalog_key(story).
 Result<CatalogVersion> decode_catalog_listing(StoryId story, const KeyListing& listing);
 
-// A linearizable read. It does not fetch the chunks that `known`, any earlier version, already has. A retired story has a
-// deleted record.
+// A linearizable read. It does not fetch the chunks that `known`, any earlier version, already has. A retired story has
+// a deleted record.
 void read_catalog_version(Runtime& runtime, MetadataStore& metadata, StoryId story, const CatalogVersion& known,
                           const Callback<CatalogVersion>& callback);
 

@@ -69,12 +69,12 @@ void StoryRetirer::start_pass() {
   if (!tiers_.directory.is_assigned_to_self(1)) return retire_next_batch();
   tiers_.metadata.list_keys(std::string(kStoryPathPrefix), [this](Result<KeyListing> story_paths) {
     if (!story_paths) return retire_next_batch();
-    tiers_.metadata.list_keys(std::string(kStoryPrefix),
-                              [this, paths = std::make_shared<KeyListing>(std::move(*story_paths))](
-                                  const Result<KeyListing>& records) {
-                                if (records) select_candidates(*paths, *records);
-                                retire_next_batch();
-                              });
+    tiers_.metadata.list_keys(
+        std::string(kStoryPrefix),
+        [this, paths = std::make_shared<KeyListing>(std::move(*story_paths))](const Result<KeyListing>& records) {
+          if (records) select_candidates(*paths, *records);
+          retire_next_batch();
+        });
   });
 }
 
@@ -178,7 +178,8 @@ void StoryRetirer::record_deletion_time(const std::string& registry_key, const C
                                         const Callback<void>& on_done) {
   Timestamp deleted_through;
   for (const Candidate& candidate : group) {
-    if (const auto& record = candidate.own_record.record) deleted_through = std::max(deleted_through, record->deleted_at);
+    if (const auto& record = candidate.own_record.record)
+      deleted_through = std::max(deleted_through, record->deleted_at);
   }
   const auto raise_time = [deleted_through](std::optional<StoryRecord>& registry, Transaction&) {
     if (!registry || get_retired_through(*registry) >= deleted_through) return false;

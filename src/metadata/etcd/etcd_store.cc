@@ -18,8 +18,8 @@ Result<std::optional<KeyValue>> take_first_entry(Result<etcd::RangePage> page) {
   return std::move(page->listing.entries.front());
 }
 
-// Each page of a listing shows a revision between the first page's and `result.revision`, and `changes` has every change
-// in that interval.
+// Each page of a listing shows a revision between the first page's and `result.revision`, and `changes` has every
+// change in that interval.
 struct PendingListing {
   std::string prefix;
   KeyListing result;
@@ -81,10 +81,10 @@ class EtcdStore final : public GuardedStore {
     const auto read_pages = [this, prefix, callback = std::move(callback)](const Result<json::object>& barrier) {
       if (!barrier) return callback(barrier.error());
       const auto listing = std::make_shared<PendingListing>(PendingListing{prefix});
-    extend_listing(prefix, prefix, listing, [this, listing, callback = std::move(callback)](const Result<void>& result) {
-      listing_watches_.erase(listing.get());
-      callback(result ? Result<KeyListing>(listing->take_result()) : result.error());
-    });
+      extend_listing(prefix, prefix, listing, [this, listing, callback](const Result<void>& result) {
+        listing_watches_.erase(listing.get());
+        callback(result ? Result<KeyListing>(listing->take_result()) : result.error());
+      });
     };
     guard_ ? guard_->send_reads({}, read_pages) : read_pages(json::object());
   }
@@ -153,8 +153,7 @@ class EtcdStore final : public GuardedStore {
     constexpr int kMaxPageRetryCount = 3;  // After the first page, whose failure discards no work.
     const auto on_page = [=, this, callback = std::move(callback)](Result<etcd::RangePage> page) {
       if (!page && remaining_retry_count == 0) return callback(page.error());
-      if (!page)
-        return extend_listing(page_prefix, first_key, listing, callback, remaining_retry_count - 1);
+      if (!page) return extend_listing(page_prefix, first_key, listing, callback, remaining_retry_count - 1);
       if (!listing->result.revision) listing->result.revision = page->listing.revision;
       std::vector<KeyValue>& entries = page->listing.entries;
       const std::string next_key = entries.empty() ? first_key : entries.back().key + '\0';

@@ -64,9 +64,11 @@ class BackupPass {
         location_(location),
         request_(request),
         result_(result),
-        is_metadata_suspect_(result.has_failed_pass || std::ranges::any_of(result.losses, [](const ArchiveLoss& loss) {
-          return !loss.object_key || is_metadata_key(*loss.object_key);
-        })),
+        is_metadata_suspect_(result.has_failed_pass || std::ranges::any_of(result.losses,
+                                                                           [](const ArchiveLoss& loss) {
+                                                                             return !loss.object_key ||
+                                                                                    is_metadata_key(*loss.object_key);
+                                                                           })),
         suspect_files_(list_lost_files(result.losses)),
         lock_(location, BackupLock::Kind::kCreation, request.random_bits + pass_index, request.lock_lease) {
     result_.backup = {.manifest = {.cluster = request.cluster}};

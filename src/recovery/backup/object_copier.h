@@ -22,8 +22,13 @@ struct CopyTally {
 class ObjectCopier {
  public:
   // The references must outlive the copier. `lock` is held. For `deletable_keys`, see DeletionIntent.
-  ObjectCopier(ObjectStore& archive, ObjectStore& location, BackupLock& lock, CopyTally& tally, std::set<std::string> deletable_keys)
-      : archive_(archive), location_(location), lock_(lock), tally_(tally), deletable_keys_(std::move(deletable_keys)) {}
+  ObjectCopier(ObjectStore& archive, ObjectStore& location, BackupLock& lock, CopyTally& tally,
+               std::set<std::string> deletable_keys)
+      : archive_(archive),
+        location_(location),
+        lock_(lock),
+        tally_(tally),
+        deletable_keys_(std::move(deletable_keys)) {}
 
   // Returns the object that the listed key of the location holds, if a backup may use it without reading it.
   std::optional<BackupObject> parse_reusable_key(const ObjectInfo& stored) const;

@@ -48,7 +48,8 @@ class StoryRetirement : public ArchiveCluster {
     RangeReader reader(process.emplace<Session>(process, cluster_->get_coordinators()), std::vector{source},
                        ReplayOptions{.start = start});
     Result<EventBatch> batch = EventBatch();
-    while (batch && !batch->verdict) batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+    while (batch && !batch->verdict)
+      batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
     return batch ? "success" : std::string(get_error_name(batch.error().code));
   }
 
