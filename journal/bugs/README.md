@@ -55,7 +55,7 @@
 - [creation-stalls-on-cut-link](creation-stalls-on-cut-link.md): One cut link between a coordinator and a leader stalled the creation of stories
 - [cut-coordinator-hides-mergers](cut-coordinator-hides-mergers.md): A coordinator that reached no merger and no peer stopped id lookups and merging
 - [cut-coordinator-saves-gap](cut-coordinator-saves-gap.md): Expired events return if a coordinator was cut off while etcd refused writes
-- [cut-keeper-blocks-administration](cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories (open)
+- [cut-keeper-blocks-administration](cut-keeper-blocks-administration.md): A leader that no coordinator reaches blocks changes to its stories
 - [damaged-successor-unnamed](damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [default-follow-resumption](default-follow-resumption.md): A follow with the default start could not resume from its own cursor
 - [deferred-story-ignores-tombstone](deferred-story-ignores-tombstone.md): A deleted story blocked a resumed follow although its tombstone was read
@@ -114,6 +114,7 @@
 - [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
 - [http-slow-reader](http-slow-reader.md): An HTTP replay was cut off although its client read
 - [id-read-after-accepted-loss](id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
+- [id-read-omits-lost-range](id-read-omits-lost-range.md): A read by id omitted a lost range that a holder had indexed as empty
 - [id-twice-after-slow-now](id-twice-after-slow-now.md): A replay had an operation id twice if a retention was set while it resolved `now`
 - [id-twice-in-one-replay](id-twice-in-one-replay.md): One complete replay had an operation id twice
 - [id-twice-with-lagging-clock](id-twice-with-lagging-clock.md): A replay had an operation id twice if its keeper's clock lagged, or its range was about to close

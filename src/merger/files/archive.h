@@ -58,7 +58,7 @@ class Archive {
       callback(std::move(result));
     });
   }
-  void read_range_group(const Extent& extent, std::vector<ByteRange> ranges, const Callback<std::string>& callback);
+  void read_range(const Extent& extent, ByteRange range, const Callback<std::string>& callback);
   void handle_failure(const Error& error);
 
   Runtime& runtime_;

@@ -57,7 +57,7 @@ class Packs : public ArchiveCluster {
     simulator_.run_for(70 * options_.collect_interval + 40 * options_.archive_grace);
     const std::vector<ListedPack> packs = list_story_packs();
     EXPECT_EQ(packs.size(), count_live_packs(get_catalog_record().extents));
-    for (const ListedPack& pack : packs) EXPECT_EQ(pack.objects.size(), 2);
+    for (const ListedPack& pack : packs) EXPECT_EQ(pack.objects.size(), pack.name.level > 0 ? 3 : 2);
   }
 };
 
@@ -79,6 +79,25 @@ TEST_F(Packs, APackThatTheServerCannotReadIsBuiltAgain) {
   const Extent pack = start_and_upload_pack();
   store_.get_unreadable_keys().insert(make_pack_key(pack));
   expect_other_pack(pack);
+}
+
+TEST_F(Packs, StatusReportsAnArchiveThatDamagesEveryPack) {
+  start_and_archive_events();
+  append_events();
+  const auto reports_losses = testing::Contains(testing::HasSubstr("cannot read its uploads back"));
+  std::set<std::string> seen_keys = {get_object_key()};
+  for (int round = 0; !testing::Value(fetch_problems(), reports_losses); ++round) {
+    ASSERT_LT(round, 1000);
+    for (const ListedPack& pack : list_story_packs()) {
+      const std::string key = make_pack_key(pack.name);
+      if (seen_keys.insert(key).second) objects_.at(key).front() ^= 1;
+    }
+    simulator_.run_for(200ms);
+  }
+  expect_all_events();
+  wait_until_archived();
+  wait_for_problems(testing::IsEmpty());
+  expect_no_garbage();
 }
 
 TEST_F(Packs, SurvivesTheLossOfAPackTogetherWithOneHolder) {
