@@ -1,4 +1,6 @@
 // No object leaves the archive before the archive's mirror explains its absence.
+#include <gtest/gtest-spi.h>
+
 #include "recovery/archive_verification.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -46,6 +48,20 @@ TEST_F(StalledMirror, DelaysTheDeletionOfADeletedStorysObject) {
       session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback);
     }));
   });
+}
+
+TEST_F(StalledMirror, KnownIssueDeletionFreesSpaceInAFullArchive) {
+  start_and_archive_events();
+  const std::string key = get_object_key();
+  store_.set_full(true);
+  ASSERT_TRUE(wait_for_result<DeleteStoryRequest::Reply>([&](auto callback) {
+    session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback);
+  }));
+  simulator_.run_for(3min);
+  const bool is_deleted = !objects_.contains(key);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+  store_.set_full(false);
+  EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(key); }));
 }
 
 }  // namespace
