@@ -34,4 +34,4 @@ someone has deleted below a manifest; `verify` does, and `create --full` repairs
 
 ## Figures
 
-`PackArchiveTest.RequestsDoNotGrowWithTheHistory` requires equal request counts with 65 and with 1,025 packs.
+`PackArchiveTest.RequestsDoNotGrowWithTheHistory` requires equal request counts with 65 and with 1,025 packs. [history-benchmark](history-benchmark.md) has the figures of a month and a year.

@@ -1,10 +1,10 @@
 // Deleted stories leave the metadata store, and every answer stays the same.
 #include "archive_reader/archive_replay.h"
 #include "client/read/range_reader.h"
+#include "coordinator/stories/story_cache.h"
 #include "merger/catalog/catalog.h"
 #include "merger/catalog/catalog_edits.h"
 #include "metadata/retired_stories.h"
-#include "schema/creation_messages.h"
 #include "schema/story_state_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -124,24 +124,35 @@ TEST_F(StoryRetirement, LaterStoryOfThePathStartsAtTheDeletion) {
   EXPECT_TRUE(call_coordinator(GetStoryRequest{third})->layout);
 }
 
-TEST_F(StoryRetirement, CoordinatorWithAnOutdatedTableCreatesNoStoryForALateWriter) {
-  scenario_.coordinator_count = 3;
+TEST_F(StoryRetirement, CacheThatHasMissedARetirementCreatesNoStoryForALateWriter) {
   start_cluster();
-  const Host& lagging = *std::ranges::find(cluster_->get_hosts(), NodeRole::kCoordinator, &Host::role);
-  simulator_.get_metadata().suspend_watches(lagging.get_name());
+  SimulatedProcess& process = simulator_.start_process("lagging");
+  StoryCache& cache = process.emplace<StoryCache>(process, process.get_metadata());
+  ASSERT_TRUE(simulator_.run_until([&] { return cache.is_loaded(); }));
+  simulator_.get_metadata().suspend_watches("lagging");
   const std::string path = "other/late";
-  const auto call_last_coordinator = [this]<typename Request>(const Request& request) {
-    return wait_for_result<typename Request::Reply>([&](auto callback) {
-      session_->get_rpc_client().call(cluster_->get_coordinators().back(), request, 30s, callback);
+  const StoryId story = call_coordinator(ResolveStoryRequest{path, /*creates_if_missing=*/true})->layout.story.id;
+  ASSERT_TRUE(call_coordinator(DeleteStoryRequest{path, story}));
+  wait_until_retired(story);
+
+  const auto create_if_absent = [&](std::optional<StoryRecord>& record, Transaction&) {
+    if (record) return false;
+    record = StoryRecord{.story = {{7}, path}, .shards = layout_.shards};
+    return true;
+  };
+  const CallbackScope scope;
+  const auto read_state = [&] {
+    return wait_for_result<StoryState>([&](auto callback) {
+      cache.update_story(scope, path, create_if_absent, [callback](const Result<const StoryRecord*>& record) {
+        record ? callback((*record)->state) : callback(record.error());
+      });
     });
   };
-  const StoryId story = call_last_coordinator(ResolveStoryRequest{path, true})->layout.story.id;
-  ASSERT_TRUE(call_last_coordinator(DeleteStoryRequest{path, story}));
-  wait_until_retired(story);
-  std::ignore = wait_for_result<DelegateCreationReply>([&](auto callback) {
-    session_->get_rpc_client().call(cluster_->get_coordinators().front(), DelegateCreationRequest{path}, 30s, callback);
-  });
+  EXPECT_FALSE(read_state());
   EXPECT_FALSE(has_key(make_story_key(path)));
+  simulator_.get_metadata().resume_watches();
+  simulator_.run_for(5s);
+  EXPECT_EQ(*read_state(), StoryState::kDeleted);
 }
 
 TEST_F(StoryRetirement, PausedMergerPublishesNothing) {
