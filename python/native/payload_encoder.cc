@@ -7,7 +7,6 @@
 #include <boost/container/small_vector.hpp>
 
 #include <algorithm>
-#include <array>
 #include <cmath>
 #include <optional>
 #include <span>
@@ -40,14 +39,48 @@ std::optional<std::string_view> try_view_text(PyObject* text) {
   return std::nullopt;
 }
 
-class JsonEncoder {
+// Most pieces of a payload have a few bytes, for which std::string's calls cost more than the copy.
+class TextBuffer {
  public:
-  explicit JsonEncoder(const Converters& converters) : converters_(converters) {
-    constexpr size_t kTypicalTextBytes = 2048;
-    text_.reserve(kTypicalTextBytes);
+  std::string_view get_text() const { return {bytes_.data(), size_bytes_}; }
+  void operator+=(char character) {
+    write_bytes(1, [=](char* output) {
+      *output = character;
+      return output + 1;
+    });
+  }
+  void operator+=(std::string_view text) {
+    write_bytes(text.size(), [=](char* output) { return std::ranges::copy(text, output).out; });
   }
 
-  std::string_view get_text() const { return text_; }
+  // `write` gets space for `max_bytes`, and returns the end of what it has written.
+  template <typename Function>
+  void write_bytes(size_t max_bytes, const Function& write) {
+    if (bytes_.size() - size_bytes_ < max_bytes) [[unlikely]]
+      bytes_.resize(2 * bytes_.size() + max_bytes, boost::container::default_init);
+    size_bytes_ = write(bytes_.data() + size_bytes_) - bytes_.data();
+  }
+
+ private:
+  static constexpr size_t kInlineBytes = 4096;
+
+  boost::container::small_vector<char, kInlineBytes> bytes_{kInlineBytes, boost::container::default_init};
+  size_t size_bytes_ = 0;
+};
+
+bool needs_escape(std::string_view text) {
+  uint8_t marks = 0;  // Without a branch, the compiler uses vector instructions.
+  for (const uint8_t character : text)
+    marks |= static_cast<uint8_t>(character < ' ') | static_cast<uint8_t>(character == '"') |
+             static_cast<uint8_t>(character == '\\');
+  return marks != 0;
+}
+
+class JsonEncoder {
+ public:
+  explicit JsonEncoder(const Converters& converters) : converters_(converters) {}
+
+  std::string_view get_text() const { return text_.get_text(); }
   bool has_non_finite_number() const { return has_non_finite_number_; }
 
   void append_value(PyObject* value) {
@@ -65,6 +98,10 @@ class JsonEncoder {
 
  private:
   struct Member {
+    Member(py::handle member_key, py::handle member_value)
+        : key(py::reinterpret_borrow<py::object>(member_key)),
+          value(py::reinterpret_borrow<py::object>(member_value)) {}
+
     py::object key;
     py::object value;
   };
@@ -77,17 +114,33 @@ class JsonEncoder {
   };
 
   void append_text(PyObject* text) {
-    if (const std::optional<std::string_view> view = try_view_text(text)) return append_json_string(text_, *view);
-    append_json_string(text_, call_function(converters_.encode_text, text).cast<std::string_view>());
+    if (const std::optional<std::string_view> view = try_view_text(text)) return append_string(*view);
+    append_string(call_function(converters_.encode_text, text).cast<std::string_view>());
+  }
+
+  void append_string(std::string_view text) {
+    if (needs_escape(text)) {
+      escaped_text_.clear();
+      append_json_string(escaped_text_, text);
+      text_ += escaped_text_;
+      return;
+    }
+    text_ += '"';
+    text_ += text;
+    text_ += '"';
+  }
+
+  template <typename Number>
+  void append_number(Number value) {
+    constexpr size_t kMaxNumberBytes = 32;
+    text_.write_bytes(kMaxNumberBytes, [=](char* output) { return fmt::format_to(output, FMT_COMPILE("{}"), value); });
   }
 
   void append_integer(PyObject* integer) {
     int overflow = 0;
     const auto value = PyLong_AsLongLongAndOverflow(integer, &overflow);
     if (overflow == 0) {
-      const fmt::format_int digits(value);
-      text_.append(digits.data(), digits.size());
-      return;
+      return append_number(value);
     }
     const auto digits = py::reinterpret_steal<py::object>(PyLong_Type.tp_repr(integer));
     if (!digits) throw py::error_already_set();
@@ -101,9 +154,7 @@ class JsonEncoder {
       text_ += std::isnan(value) ? "NaN" : value > 0 ? "Infinity" : "-Infinity";
       return;
     }
-    std::array<char, 32> buffer;
-    const char* end = fmt::format_to(buffer.data(), FMT_COMPILE("{}"), value);
-    text_.append(buffer.data(), end - buffer.data());
+    append_number(value);
     if (std::abs(value) < 1e16 && value == std::trunc(value)) text_ += ".0";
   }
 
@@ -147,22 +198,20 @@ class JsonEncoder {
     } else {
       append_value(call_function(converters_.convert_mapping, dict).ptr());
     }
-    members_.resize(first_index);
+    while (members_.size() > first_index) members_.pop_back();
   }
 
   void add_members(PyObject* dict) {
     if (PyDict_CheckExact(dict) || PyDict_GET_SIZE(dict) == 0) {
       PyObject* key = nullptr;
       PyObject* value = nullptr;
-      for (Py_ssize_t position = 0; PyDict_Next(dict, &position, &key, &value) != 0;)
-        members_.push_back({py::reinterpret_borrow<py::object>(key), py::reinterpret_borrow<py::object>(value)});
+      for (Py_ssize_t position = 0; PyDict_Next(dict, &position, &key, &value) != 0;) members_.emplace_back(key, value);
       return;
     }
     for (const py::handle item : call_function(converters_.list_items, dict)) {
       if (!PyTuple_Check(item.ptr()) || PyTuple_GET_SIZE(item.ptr()) != 2)
         throw py::value_error("items must return 2-tuples");
-      members_.push_back({py::reinterpret_borrow<py::object>(PyTuple_GET_ITEM(item.ptr(), 0)),
-                          py::reinterpret_borrow<py::object>(PyTuple_GET_ITEM(item.ptr(), 1))});
+      members_.emplace_back(PyTuple_GET_ITEM(item.ptr(), 0), PyTuple_GET_ITEM(item.ptr(), 1));
     }
   }
 
@@ -184,7 +233,8 @@ class JsonEncoder {
   }
 
   const Converters& converters_;
-  std::string text_;
+  TextBuffer text_;
+  std::string escaped_text_;
   bool has_non_finite_number_ = false;
   boost::container::small_vector<PyObject*, 8> ancestors_;
   boost::container::small_vector<Member, 64> members_;  // Of the dicts among `ancestors_`.
