@@ -10,6 +10,7 @@ import argparse
 import asyncio
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -47,10 +48,13 @@ Check = Callable[[HistoryCluster, argparse.Namespace], Iterator[Measurement]]
 def measure_command(cluster: HistoryCluster, delay_seconds: float, *arguments: str) -> dict[str, float]:
     """Requires that no node runs, so that all requests are the command's."""
     cluster.s3.start_interval(delay_seconds)
-    start_time = time.monotonic()
+    start_time, peak_kib = time.monotonic(), 0
     with tempfile.TemporaryFile() as output, subprocess.Popen([STORYLOG_BINARY, *arguments], stdout=output) as process:
-        _, wait_status, usage = os.wait4(process.pid, 0)
-        process.returncode = os.waitstatus_to_exitcode(wait_status)
+        # The maximum RSS that wait4 reports includes this process's memory from before the exec.
+        while process.poll() is None:
+            if match := re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text()):
+                peak_kib = int(match[1])
+            time.sleep(0.005)
         if process.returncode != 0:
             output.seek(0)
             raise SystemExit(f"{arguments[:2]} exited with status {process.returncode}: {output.read()[-2000:]!r}")
@@ -58,7 +62,7 @@ def measure_command(cluster: HistoryCluster, delay_seconds: float, *arguments: s
     return {
         "seconds": seconds,
         "request_count": cluster.s3.start_interval(0).total(),
-        "peak_mib": usage.ru_maxrss >> 10,
+        "peak_mib": peak_kib >> 10,
     }
 
 
@@ -90,7 +94,8 @@ async def run_agents(cluster: HistoryCluster, agent_count: int, options: dict[st
 
 def check_agents(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:
     last_day = {"kinds": ["crash"], "start": cluster.end_time_ns - SECONDS_PER_DAY * 10**9}
-    for name, options in {"latest": {"latest": True}, "a day's crashes": last_day}.items():
+    options_by_name: dict[str, dict[str, Any]] = {"latest": {"latest": True}, "a day's crashes": last_day}
+    for name, options in options_by_name.items():
         cluster.restart_nodes()
         cluster.s3.start_interval(arguments.s3_delay_seconds)
         figures = asyncio.run(run_agents(cluster, arguments.agents, options))
@@ -226,6 +231,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--days", nargs="+", type=int, default=[30, 365], help="lengths of history (default: 30 365)")
     parser.add_argument("--stories", type=int, default=60, help="default: 60")
     parser.add_argument("--events-per-pack", type=int, default=20, help="of 1 KB each (default: 20)")
+    parser.add_argument("--run-days", type=int, default=3650, help="a shorter run makes `latest` return more events")
     parser.add_argument("--mergers", type=int, default=3, help="default: 3")
     parser.add_argument("--agents", type=int, default=104, help="clients that read at once (default: 104)")
     parser.add_argument("--s3-delay-seconds", type=float, default=0.1, help="except in full scans (default: 0.1)")
@@ -238,7 +244,9 @@ def main() -> int:
     first_measurements: dict[str, Measurement] = {}
     violation_count = 0
     for day_count in arguments.days:
-        shape = HistoryShape(day_count, arguments.stories, arguments.events_per_pack, arguments.mergers)
+        shape = HistoryShape(
+            day_count, arguments.stories, arguments.events_per_pack, arguments.mergers, arguments.run_days
+        )
         with (
             tempfile.TemporaryDirectory(prefix="storylog-history-") as directory,
             run_history_cluster(Path(directory), shape) as cluster,

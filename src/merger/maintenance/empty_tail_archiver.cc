@@ -7,6 +7,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kMinPassInterval = 1s;
+constexpr Duration kMaxBaseInterval = 30s;
 // A story costs a read from its keepers and at most one metadata read, so this allows 50 of each a second on average.
 constexpr Duration kPassIntervalPerStory = 20ms;
 constexpr size_t kMaxProbeCount = 2;
@@ -20,7 +21,8 @@ EmptyTailArchiver::EmptyTailArchiver(Tiers& tiers, const MetadataArchiver& metad
 
 void EmptyTailArchiver::schedule_pass(size_t story_count) {
   const Duration interval = kPassIntervalPerStory * static_cast<int64_t>(story_count);
-  timer_->start(std::max({kMinPassInterval, tiers_.options.archive_after, interval}), [this] { start_pass(); });
+  timer_->start(std::max(std::clamp(tiers_.options.archive_after, kMinPassInterval, kMaxBaseInterval), interval),
+                [this] { start_pass(); });
 }
 
 void EmptyTailArchiver::start_pass() {
@@ -52,12 +54,35 @@ void EmptyTailArchiver::probe_stories(const KeyListing& story_records) {
   }
   const size_t story_count = story_records.entries.size();
   if (stories->empty()) return schedule_pass(story_count);
-  run_concurrent_loop(
-      tiers_.runtime, stories->size(), kMaxProbeCount,
-      [this, stories](size_t index, const Task& on_done) {
-        probe_story((*stories)[index], Freshness::kCached, on_done);
-      },
-      [this, story_count] { write_tails(story_count); });
+  static constexpr size_t kPageSize = Transaction::kMaxOperationCount;
+  const auto start_page = [this, stories](size_t index, const Task& on_done) {
+    const auto remainder = std::span(*stories).subspan(index * kPageSize);
+    const auto page = remainder.first(std::min(remainder.size(), kPageSize));
+    probe_page({page.begin(), page.end()}, Freshness::kCached, on_done);
+  };
+  run_concurrent_loop(tiers_.runtime, (stories->size() + kPageSize - 1) / kPageSize, 1, start_page,
+                      [this, story_count] { write_tails(story_count); });
+}
+
+// The page's catalog records share one request to the metadata store. A cached one serves while its story stays idle.
+void EmptyTailArchiver::probe_page(const std::vector<StoryDescriptor>& stories, Freshness freshness,
+                                   const Task& on_done) {
+  std::set<StoryId> ids;
+  for (const StoryDescriptor& story : stories) ids.insert(story.id);
+  tiers_.catalog.read_records(ids, freshness, [=, this](const CatalogRecords& records) {
+    const auto active_stories = std::make_shared<std::vector<StoryDescriptor>>();
+    const auto start_probe = [=, this](size_t index, const Task& on_probed) {
+      const auto record = records.find(stories[index].id);
+      if (record == records.end()) return on_probed();
+      probe_story(stories[index], *record->second, freshness, [=, story = stories[index]](bool needs_current_record) {
+        if (needs_current_record) active_stories->push_back(story);
+        on_probed();
+      });
+    };
+    run_concurrent_loop(tiers_.runtime, stories.size(), kMaxProbeCount, start_probe, [=, this] {
+      active_stories->empty() ? on_done() : probe_page(*active_stories, Freshness::kCurrent, on_done);
+    });
+  });
 }
 
 void EmptyTailArchiver::write_tails(size_t story_count) {
@@ -69,23 +94,19 @@ void EmptyTailArchiver::write_tails(size_t story_count) {
       });
 }
 
-// The cached record serves while the story stays idle: the keepers refuse the probe once they have trimmed its start.
-void EmptyTailArchiver::probe_story(const StoryDescriptor& story, Freshness freshness, const Task& on_done) {
-  tiers_.catalog.read_record(story.id, freshness, [=, this](const Result<CatalogRecordPointer>& record) {
-    if (!record) return on_done();
-    const std::vector<Extent>& extents = (*record)->extents;
-    const auto unarchived = std::ranges::find_if_not(extents, &Extent::is_archived);
-    const bool is_archived = unarchived == extents.end();
-    const Timestamp start = is_archived ? (*record)->merged_through : unarchived->start;
-    const auto record_tail = [=, this](const Result<Timestamp>& end) {
-      if (freshness == Freshness::kCached && !(is_archived && end))
-        return probe_story(story, Freshness::kCurrent, on_done);
-      if (end && *end > start) stored_.value().tails[story.id] = {story.id, start, *end};
-      on_done();
-    };
-    if (!is_archived) return record_tail(unarchived->is_lost ? start : unarchived->empty_through);
-    probe_.find_empty_through(story, start, std::max(start, tiers_.clock.get_time()), 0s, record_tail);
-  });
+// The keepers refuse the probe if they have trimmed its start since `record` was read.
+void EmptyTailArchiver::probe_story(const StoryDescriptor& story, const CatalogRecord& record, Freshness freshness,
+                                    const std::function<void(bool)>& on_done) {
+  const auto unarchived = std::ranges::find_if_not(record.extents, &Extent::is_archived);
+  const bool is_archived = unarchived == record.extents.end();
+  const Timestamp start = is_archived ? record.merged_through : unarchived->start;
+  const auto record_tail = [=, this, id = story.id](const Result<Timestamp>& end) {
+    if (freshness == Freshness::kCached && !(is_archived && end)) return on_done(true);
+    if (end && *end > start) stored_.value().tails[id] = {id, start, *end};
+    on_done(false);
+  };
+  if (!is_archived) return record_tail(unarchived->is_lost ? start : unarchived->empty_through);
+  probe_.find_empty_through(story, start, std::max(start, tiers_.clock.get_time()), 0s, record_tail);
 }
 
 }  // namespace storylog

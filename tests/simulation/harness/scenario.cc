@@ -14,10 +14,7 @@ void vary_setting(SeededRandom& random, T& setting, std::initializer_list<std::t
 NodeOptions draw_node_options(SeededRandom& random) {
   NodeOptions options{.data_directory = "/data"};
   ReplicationOptions& replication = options.keeper.replication;
-  vary_setting(random, options.keeper.tick_thresholds,
-               {{.long_tick_utilization = 0},
-                {.short_tick_events_per_second = 10},
-                {.long_tick_utilization = 0, .saturation_utilization = 0}});
+  vary_setting(random, options.keeper.min_tick, {20ms, 10ms, 1us});
   vary_setting(random, replication.failover_timeout, {120ms, 500ms});
   vary_setting(random, replication.follower_timeout, {500ms});
   vary_setting(random, replication.leader_return_delay, {300ms, 1s});
@@ -34,7 +31,10 @@ NodeOptions draw_node_options(SeededRandom& random) {
   vary_setting(random, options.coordinator.replace_after, {2s, 5s});
   options.merger.merge_after = random.draw_choice<Duration>({100ms, 500ms, 2s, 5s});
   options.merger.archive_after = random.draw_choice<Duration>({100ms, 500ms, 3s, 30s});
-  options.merger.archive_grace = random.draw_choice<Duration>({2s, 5s, 15s, options.merger.archive_grace});
+  options.merger.archive_grace =
+      random.draw_bool(0.1) ? options.merger.archive_grace : random.draw_choice<Duration>({200ms, 1s, 2s, 5s, 15s});
+  options.merger.permanent_pack_bytes = random.draw_choice<uint64_t>({1, 4 * kKiB, 64 * kKiB, 32 * kMiB});
+  options.merger.replaced_pack_grace_count = random.draw_choice({0, 0, 1, 30});
   vary_setting(random, options.merger.read_slice_bytes, {kKiB, 16 * kKiB});
   vary_setting(random, options.merger.repair_after, {2s});
   vary_setting(random, options.merger.collect_interval, {1s});
