@@ -1,7 +1,9 @@
 """A restored archive reports as lost what it cannot vouch for, and nothing else."""
 
+import glob
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 
@@ -40,7 +42,7 @@ def copy_archive_entries(archive, backup, names):
 
 
 def list_packs(archive):
-    return {path.relative_to(archive) for path in archive.glob("packs/*/*/*.pack")}
+    return set(map(Path, glob.glob("packs/*/*/*.pack", root_dir=archive)))
 
 
 def start_backup(cluster, backup):
