@@ -44,7 +44,8 @@ struct Merger::Components {
                         .upload_copy_count = local_files.get_upload_copies().size(),
                         .lost_archive_ranges = archive_scrubber.list_lost_ranges(),
                         .write_delay = local_files.get_write_delay(),
-                        .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored()};
+                        .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored(),
+                        .extra_health_timeout = archive_health.get_extra_timeout()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }
@@ -63,7 +64,8 @@ struct Merger::Components {
   PackBuilder pack_builder{tiers};
   PackScheduler pack_scheduler{tiers};
   PackRequester pack_requester{tiers, policy};
-  PackCollector pack_collector{tiers, pack_requester};
+  RollupWriter rollup_writer{tiers, scans};
+  PackCollector pack_collector{tiers, pack_requester, rollup_writer};
   ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};

@@ -22,6 +22,18 @@ Duration get_deadline_resolution(Duration timeout) {
 
 bool is_routed(const AppendBatch& batch) { return batch.state >= BatchState::kQueued; }
 
+// The records have left the cache by the time of their reply, and each one's address depends on the previous header.
+void prefetch_operation_ids(const AppendBatch& batch) {
+  constexpr size_t kHeaderAndIdBytes = 64;
+  const std::string_view records = batch.get_records();
+  size_t offset = 0;
+  for (const PendingAppend& append : batch.appends) {
+    __builtin_prefetch(&records[offset]);
+    __builtin_prefetch(&records[offset + std::min<size_t>(kHeaderAndIdBytes, append.record_bytes) - 1]);
+    offset += append.record_bytes;
+  }
+}
+
 // The runs that have an earlier event which a request does not follow.
 class BlockedRuns {
  public:
@@ -119,8 +131,7 @@ void AppendQueue::refuse_event(const EventView& event, PendingAppend&& append, c
 }
 
 void AppendQueue::release_held_batches(MonotonicTime now) {
-  if (batches_.empty() || batches_.front().state != BatchState::kHeld) return;
-  if (state_ != State::kOpen) return fail_remaining_events();
+  if (state_ != State::kOpen || batches_.empty() || batches_.front().state != BatchState::kHeld) return;
   deadline_ = now + options_.shared_timeout.value();
   for (AppendBatch& batch : batches_) {
     batch.state = BatchState::kUnrouted;
@@ -366,6 +377,7 @@ Timestamp AppendQueue::apply_outcomes(Iterator batch, const AppendReply& reply,
     (*target)->add_event(event, std::move(append));
     ++find_counts(batch->shard).queued_event_count;
   };
+  prefetch_operation_ids(*batch);
   Timestamp highest_stamp;
   auto append = batch->appends.begin();
   auto record = EventRecords(batch->get_records()).begin();
@@ -451,7 +463,13 @@ void AppendQueue::cancel_appends() {
 }
 
 void AppendQueue::fail_remaining_events() {
-  STORYLOG_CHECK(state_ != State::kOpen);
+  if (state_ == State::kOpen) return;
+  // Another shard's clock may not have passed the deadline yet, so a first attempt could overtake the failed event.
+  for (auto next_batch = batches_.begin(); state_ == State::kDraining && next_batch != batches_.end();) {
+    const auto batch = next_batch++;
+    if (batch->delivery.unanswered_attempt_count == 0) fail_batch(batch, stop_error_);
+  }
+  if (state_ == State::kDraining) return;
   const Error cancellation =
       state_ == State::kCancelled
           ? stop_error_

@@ -24,12 +24,22 @@ struct FakeMember {
   };
 
   explicit FakeMember(Runtime& runtime, const Address& address = "member:1")
-      : timer(runtime, kTickInterval, [this] { advance_password_checks(); }) {
+      : timer(runtime, kTickInterval,
+              [this] {
+                advance_password_checks();
+                send_due_replies();
+              }),
+        runtime(runtime) {
     listener = *runtime.get_network().listen(address, [this](std::unique_ptr<Connection> accepted) {
       Connection* connection = connections.emplace_back(std::move(accepted)).get();
       if (isolates_new_connections) isolated_connections.insert(connection);
       const auto on_data = [this, connection, request = std::make_shared<std::string>()](std::string_view bytes) {
-        if (request->append(bytes).ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
+        if (request->append(bytes).starts_with("GET /version ") && request->ends_with("\r\n\r\n")) {
+          request->clear();
+          ++version_request_count;
+          send_reply(*connection, 200, {{"etcdserver", "3.4.23"}});
+        }
+        if (request->ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
       };
       connection->set_handlers({.on_data = on_data});
     });
@@ -63,7 +73,14 @@ struct FakeMember {
       }
       reply["more"] = key != end;
     }
-    send_reply(connection, 200, reply);
+    if (reply_delay == 0s) return send_reply(connection, 200, reply);
+    delayed_replies.emplace(runtime.get_monotonic_time() + reply_delay,
+                            [&connection, reply] { send_reply(connection, 200, reply); });
+  }
+
+  void send_due_replies() {
+    while (!delayed_replies.empty() && delayed_replies.begin()->first <= runtime.get_monotonic_time())
+      delayed_replies.extract(delayed_replies.begin()).mapped()();
   }
 
   void advance_password_checks() {
@@ -79,12 +96,16 @@ struct FakeMember {
   bool isolates_new_connections = false;
   std::set<Connection*> isolated_connections;  // They reach a member of the same host name that has no leader.
   size_t range_request_count = 0;
+  int version_request_count = 0;
   size_t visited_key_count = 0;
   size_t password_check_count = 0;
   std::list<PasswordCheck> password_checks;
   std::vector<std::unique_ptr<Connection>> connections;
   std::unique_ptr<Listener> listener;
+  Duration reply_delay{};
+  std::multimap<MonotonicTime, Task> delayed_replies;
   PeriodicTimer timer;
+  Runtime& runtime;
 };
 
 class GatewayLoadTest : public testing::Test {
@@ -113,6 +134,21 @@ class GatewayLoadTest : public testing::Test {
   size_t success_count_ = 0;
 };
 
+TEST_F(GatewayLoadTest, RequestsSucceedWhileEveryReplyTakesSevenSeconds) {
+  MetadataStore& store = start_client();
+  member_.reply_delay = 7s;
+  read_until_success(store);
+  EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == 1; }, 20s));
+
+  // Once etcd is fast again, an outage is reported as quickly as before.
+  member_.reply_delay = 0s;
+  simulator_.run_for(1min);
+  member_.reply_delay = 1h;
+  bool has_failed = false;
+  store.get_key("key", [&](const Result<std::optional<KeyValue>>& entry) { has_failed = !entry; });
+  EXPECT_TRUE(simulator_.run_until([&] { return has_failed; }, 4s));
+}
+
 TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   for (uint64_t index = 0; index < 100'000; ++index) {
     member_.keys.insert(fmt::format("/storylog/stories/lab-{}/story-{}", index % 7, index));
@@ -134,7 +170,7 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
 TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
   std::map<Address, SimulatedProcess*> processes = {{"member:1", &member_process_}};
   SimulatedProcess& other_process = *(processes["other:1"] = &simulator_.start_process("other"));
-  other_process.emplace<FakeMember>(other_process, "other:1");
+  const auto& other_member = other_process.emplace<FakeMember>(other_process, "other:1");
   SimulatedProcess& process = simulator_.start_process("client");
   auto& client = process.emplace<etcd::GatewayClient>(process, process.get_network(),
                                                       EtcdOptions{.endpoints = {"member:1", "other:1"}});
@@ -152,6 +188,8 @@ TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
     simulator_.run_for(duration);
     used_process.resume();
   };
+  simulator_.run_for(2s);
+  EXPECT_NEAR(member_.version_request_count + other_member.version_request_count, 30, 2);  // Of 40 probes.
   pause_used_member(170ms);
   EXPECT_EQ(failover_count, 1U);
   for (int pause_index = 0; pause_index < 12; ++pause_index) pause_used_member(300ms);
