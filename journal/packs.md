@@ -49,6 +49,18 @@ Two rules came from counterexamples:
 Without upload copies, a restart of one of two mergers would stop `merged_through` for a whole grace period. The owner therefore merges those ranges again once two mergers are
 back. It does so only once for each range: on nearly full disks, the second attempt goes to the archive too, and would never be published.
 
+## Measurements
+
+Each is one run of three mergers and a directory archive on a busy machine, so only the counts and sizes matter.
+
+| Load | Result |
+|---|---|
+| 5,000 events/s in 100 Zipf stories for 120 s. The archive's intervals and the pack size are divided by 100, which corresponds to 3.3 hours | 4,304 packs of 387 MB were written, and 963 of 220 MB remained: an amplification of 1.76. The catalog named all 963. No append failed |
+| One story, at the default pack size | The largest pack had 67 MB. The mergers' peak resident memory was 138 to 340 MiB |
+
+The simulation draws permanent sizes from 1 byte to 32 MiB, and in half of its runs deletes replaced packs without a delay. Of the first 200 seeds, 119 uploaded a pack,
+51 rejected one, 33 lost an upload in its grace period and 15 wrote a manifest. None found a fault in packs.
+
 ## Costs
 
 - Losing both disks of a merged file, which exceeds the fault model, loses up to 7 minutes of its stories instead of 1.

@@ -28,7 +28,9 @@ class Archive:
 
     def list_packs(self):
         """Returns (story, start, end, rank) of each pack. MinIO stores an object as a directory with its name."""
-        paths = glob.glob("packs/*/*/*.pack", root_dir=self.directory)  # Unlike Path.glob, it skips a removed directory.
+        paths = glob.glob(
+            "packs/*/*/*.pack", root_dir=self.directory
+        )  # Unlike Path.glob, it skips a removed directory.
         names = [(path.split("/")[1], *path.split("/")[3].split("-")[:3]) for path in paths]
         return sorted((story, start, end, rank) for story, end, start, rank in names)
 

@@ -18,8 +18,8 @@ UploadWaiter::UploadWaiter(const MergerContext& context, const MergerDirectory& 
         for (auto& [disk, uploader] : uploaders_) poll_uploader(disk, uploader);
       }) {}
 
-void UploadWaiter::wait_until_durable(SegmentFileId file, DiskId disk, const Callback<void>& callback) {
-  uploaders_[disk].callbacks.emplace(file, callback);
+void UploadWaiter::wait_until_durable(SegmentFileId file, DiskId uploader, const Callback<void>& callback) {
+  uploaders_[uploader].callbacks.emplace(file, callback);
 }
 
 void UploadWaiter::poll_uploader(DiskId disk, Uploader& uploader) {

@@ -20,8 +20,8 @@ SegmentFileEntry make_entry(const ListedPack& pack) { return {pack.name.pack_sto
 
 // Blocks. The pack's own object is the last, so that no verifier finds a summary without it.
 Result<void> delete_objects(ObjectStore& store, ListedPack pack) {
-  std::ranges::stable_partition(pack.objects,
-                                [](const ObjectInfo& object) { return !object.key.ends_with(kPackSuffix); });
+  std::stable_partition(pack.objects.begin(), pack.objects.end(),
+                        [](const ObjectInfo& object) { return !object.key.ends_with(kPackSuffix); });
   for (const ObjectInfo& object : pack.objects) {
     if (auto deleted = store.delete_object(object.key); !deleted) return deleted;
   }

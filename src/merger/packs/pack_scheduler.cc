@@ -159,7 +159,10 @@ void PackScheduler::load_story(StoryId id, Lane lane) {
   };
   read_story_record(tiers_.metadata, id, [=, this](const Result<std::optional<StoryRecord>>& stored) {
     if (!stored) return finish_load(id, lane, stored.error());
-    if (!*stored) return finish_load(id, lane, {});
+    if (!*stored) {
+      stories_.at(id).packs.apply_record({.expired_through = Timestamp::max()});
+      return finish_load(id, lane, {});
+    }
     stories_.at(id).retention = (*stored)->retention;
     read_catalog((*stored)->story);
   });
@@ -286,6 +289,8 @@ void PackScheduler::publish_packs() {
       if (const auto record = records.find(id); record != records.end()) {
         story_packs.apply_record(*record->second);
         review_story(id, *record->second);
+      } else {
+        enqueue_story(id, kMainLane);  // If the load fails too, the holders ask a second owner.
       }
       if (!story_packs.list_durable_packs().empty()) publishable_stories_.insert(id);
       release_story(id);

@@ -52,7 +52,10 @@ TEST_F(Handoff, ScanRepeatsNoEventAfterItsSegmentIsJoinedWithTheNext) {
   const auto read_page = [&](const Callback<ReadTierReply>& callback) {
     session_->get_rpc_client().call(layout_.mergers.front().address, request, 1s,
                                     [&records, callback](const Result<ReadTierReply>& reply, const SharedBytes& page) {
-                                      records += page.view();
+                                      for (EventView event : EventRecords(page.view())) {
+                                        event.occurred_at.reset();  // `expected_records_` lacks it.
+                                        append_event_record(records, event);
+                                      }
                                       callback(reply);
                                     });
   };

@@ -175,6 +175,15 @@ TEST_F(Packs, ASecondOwnerPacksWhileTheFirstIsCutOffFromEtcd) {
   expect_all_events(Tier::kArchive);
 }
 
+TEST_F(Packs, ASecondOwnerPacksIfTheFirstIsCutOffFromEtcdDuringTheGracePeriod) {
+  start_and_upload_pack();
+  simulator_.get_network().cut_link(find_owner().get_name(), SimulatedMetadata::kMachineName);
+  EXPECT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) >= end_; }, 2min));
+  simulator_.get_network().heal_all();
+  expect_no_garbage();
+  expect_all_events(Tier::kArchive);
+}
+
 TEST_F(Packs, AnotherMergerBuildsWhileTheUploadsOfTheHolderHang) {
   start_cluster();
   find_owner().machine.get_disk().get_faults().hung_pool_name = "archive-write";
