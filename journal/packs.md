@@ -58,8 +58,8 @@ Each is one run of three mergers and a directory archive on a busy machine, so o
 | 5,000 events/s in 100 Zipf stories for 120 s. The archive's intervals and the pack size are divided by 100, which corresponds to 3.3 hours | 4,304 packs of 387 MB were written, and 963 of 220 MB remained: an amplification of 1.76. The catalog named all 963. No append failed |
 | One story, at the default pack size | The largest pack had 67 MB. The mergers' peak resident memory was 138 to 340 MiB |
 
-The simulation draws permanent sizes from 1 byte to 32 MiB, and in half of its runs deletes replaced packs without a delay. Of the first 200 seeds, 119 uploaded a pack,
-51 rejected one, 33 lost an upload in its grace period and 15 wrote a manifest. None found a fault in packs.
+The simulation draws permanent sizes from 1 byte to 32 MiB, and in half of its runs deletes replaced packs without a delay. Of the first 200 of 900 seeds, 119 uploaded a pack,
+51 rejected one, 33 lost an upload in its grace period and 15 wrote a manifest. None of the 900 found a fault in packs. Each of the 11 mutations of packs fails its test.
 
 ## Costs
 

@@ -111,11 +111,12 @@ TEST_F(Packs, SurvivesTheLossOfAPackTogetherWithOneHolder) {
 
 TEST_F(Packs, NeitherAnOutageNorAStepOfTheWallClockShortensTheGracePeriod) {
   const Extent pack = start_and_upload_pack();
+  simulator_.run_for(5s);  // This lead decides the race with the pack that a second owner builds after the outage.
   store_.set_error_probability(1);
   for (Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(24h);
   simulator_.run_for(3 * options_.archive_grace);
   store_.set_error_probability(0);
-  simulator_.run_for(options_.archive_grace - 2s);
+  simulator_.run_for(options_.archive_grace - 7s);
   EXPECT_FALSE(get_catalog_record().extents.at(0).is_archived());
   wait_until_archived();
   EXPECT_EQ(get_catalog_record().extents.at(0).file, pack.file);
