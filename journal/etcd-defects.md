@@ -52,4 +52,5 @@ The same review found answers that came from a coordinator's cache alone, and `S
 | Describe a chronicle | `NOT_FOUND`, or an old quota | Reads the quota, and confirms the stories |
 | `accept-loss` | `NOT_FOUND`, or skipped a new story's segments | Reads etcd |
 | Node and partition commands | `NOT_FOUND` | List the records first, and wait for the first poll of a new node, which `--lost` would otherwise take for dead |
+| `node list` | Omitted a new node | Waits up to 500 ms for a listing. Refusing it without one broke the status page during an outage of etcd |
 | A claim call after a recovery | `DATA_LOSS` for a story that the cache lacked; found by reading | Proves the absence first |

@@ -164,9 +164,16 @@ RecordMutation<NodeStateRecord> make_mutation(const std::string& name, bool is_r
 
 NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(context) {
   context.register_view_handler<ChangeNodeRequest>(std::bind_front(&NodeAdminService::change_node, this));
-  context.register_view_handler<ListNodesRequest>([this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
-    responder.send_reply({describe_nodes(context_.cluster.get_view())});
-  });
+  // Like the status, it reports this coordinator's observations, which operators need most while etcd is down.
+  context.node.server.register_handler<ListNodesRequest>(
+      [this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
+        constexpr Duration kRefreshTimeout = 500ms;
+        const auto send_reply = scope_.bind([this, responder, is_sent = std::make_shared<bool>()] {
+          if (!std::exchange(*is_sent, true)) responder.send_reply({describe_nodes(context_.cluster.get_view())});
+        });
+        context_.session.schedule_task(kRefreshTimeout, send_reply);
+        context_.cluster.refresh_view([send_reply](const Result<void>& /*refreshed*/) { send_reply(); });
+      });
 }
 
 void NodeAdminService::finish_removals() {

@@ -93,7 +93,8 @@ def test_verified_token_works_without_etcd(start_cluster):
     cluster = SecureCluster(start_cluster(is_secure=True))
     cluster.run_admin_command("append", "lab/story", "before")
     cluster.local.kill_node("etcd-0")
-    assert cluster.run_admin_command("story", "list").record["story"] == "lab/story"
+    assert cluster.run_admin_command("status").record["story_count"] == 1
+    assert cluster.run_admin_command("replay", "lab/story").records[0]["payload"] == "before"
     error = cluster.run_command("slt_" + "0" * 64, "status", "--timeout=1s", expected_status=1).record
     assert error["error"] == "UNAVAILABLE"
 
