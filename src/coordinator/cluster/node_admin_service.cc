@@ -168,7 +168,7 @@ NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(conte
   context.node.server.register_handler<ListNodesRequest>(
       [this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
         constexpr Duration kRefreshTimeout = 500ms;
-        const auto send_reply = scope_.bind([this, responder, is_sent = std::make_shared<bool>()] {
+        const Task send_reply = scope_.bind([this, responder, is_sent = std::make_shared<bool>()] {
           if (!std::exchange(*is_sent, true)) responder.send_reply({describe_nodes(context_.cluster.get_view())});
         });
         context_.session.schedule_task(kRefreshTimeout, send_reply);
