@@ -53,7 +53,7 @@ TEST_F(Handoff, ScanRepeatsNoEventAfterItsSegmentIsJoinedWithTheNext) {
     session_->get_rpc_client().call(layout_.mergers.front().address, request, 1s,
                                     [&records, callback](const Result<ReadTierReply>& reply, const SharedBytes& page) {
                                       for (EventView event : EventRecords(page.view())) {
-                                        event.occurred_at.reset();  // `expected_records_` lacks it.
+                                        event.occurred_at.reset();  // As in expected_records_.
                                         append_event_record(records, event);
                                       }
                                       callback(reply);
