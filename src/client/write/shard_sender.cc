@@ -322,7 +322,10 @@ void ShardSender::check_progress(MonotonicTime now) {
   const Duration silence = counts.in_flight_count > 0 ? now - last_progress_time_ : 0ms;
   const bool is_stalled = silence >= kStallTimeout;
   if (is_stalled) target_.report_stall(silence);
-  check_time_ = now + (is_stalled ? kStallTimeout : kStallTimeout - silence);
+  // The target ignores a silence that recent latencies explain, so it is asked again soon while a failover may be
+  // ending.
+  const Duration stalled_interval = silence < 3 * kStallTimeout ? kStallTimeout / 3 : kStallTimeout;
+  check_time_ = now + (is_stalled ? stalled_interval : kStallTimeout - silence);
 }
 
 void ShardSender::check_layout(MonotonicTime now) {
