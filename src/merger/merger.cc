@@ -12,6 +12,7 @@
 #include "merger/maintenance/file_maintainer.h"
 #include "merger/maintenance/lost_segment_service.h"
 #include "merger/maintenance/metadata_archiver.h"
+#include "merger/maintenance/story_retirer.h"
 #include "merger/maintenance/upload_copy_collector.h"
 #include "merger/merge/merge_scheduler.h"
 #include "merger/merge/segment_builder.h"
@@ -59,6 +60,7 @@ struct Merger::Components {
   SegmentMover mover{tiers};
   MaintenancePolicy policy{tiers};
   FileMaintainer maintainer{tiers, policy, mover};
+  StoryRetirer story_retirer{tiers};
   CopyVerifier verifier{tiers};
   ArchiveHealthCheck archive_health{tiers};
   PackBuilder pack_builder{tiers};

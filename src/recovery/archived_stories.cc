@@ -4,6 +4,7 @@
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
+#include "metadata/retired_stories.h"
 #include "metadata/unknown_time.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/metadata_image.h"
@@ -17,7 +18,13 @@ namespace {
 constexpr size_t kPackSearchThreadCount = 64;
 constexpr size_t kMaxRoutinelyReadObjectCount = 256;  // Of shared objects, in a replay.
 
-Result<void> add_shared_objects(ObjectStore& store, StoredFiles& files) {
+Result<void> add_shared_objects(ObjectStore& store, bool may_omit_objects, StoredFiles& files) {
+  if (may_omit_objects) {
+    const Result<std::vector<ObjectInfo>> sample = store.list_range("segments/", "", kMaxRoutinelyReadObjectCount + 1);
+    if (!sample) return sample.error();
+    files.omits_shared_objects = sample->size() > kMaxRoutinelyReadObjectCount;
+    if (files.omits_shared_objects) return {};
+  }
   const Result<std::vector<size_t>> indexes = list_used_directories(store);
   if (!indexes) return indexes.error();
   std::mutex mutex;
@@ -90,6 +97,14 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   return {std::move(record), std::move(catalog), archived_through, std::move(published_losses)};
 }
 
+std::vector<StoryId> list_retired_stories(MetadataImage& image) {
+  std::vector<StoryId> stories;
+  for (const RetiredIds& table : image.list_records<RetiredIds>(kRetiredIdPrefix))
+    stories.insert(stories.end(), table.stories.begin(), table.stories.end());
+  std::ranges::sort(stories);
+  return stories;
+}
+
 // Returns whether the archive seems to lack an object for the story, which an unlisted shared object would explain.
 bool has_unexplained_gap(const ArchivedStory& story) {
   return std::ranges::any_of(story.catalog.extents, [&](const Extent& extent) {
@@ -108,12 +123,8 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
   StoredFiles files{.empty_tails = std::move(tails->tails)};
-  if (may_omit_shared_objects && !has_unverified_history(*mirror)) {
-    const Result<std::vector<ObjectInfo>> sample = store.list_range("segments/", "", kMaxRoutinelyReadObjectCount + 1);
-    if (!sample) return sample.error();
-    files.omits_shared_objects = sample->size() > kMaxRoutinelyReadObjectCount;
-  }
-  if (auto added = files.omits_shared_objects ? Result<void>() : add_shared_objects(store, files); !added)
+  if (auto added = add_shared_objects(store, may_omit_shared_objects && !has_unverified_history(*mirror), files);
+      !added)
     return added.error();
 
   ArchiveContent content{.mirror_position = mirror->position, .damaged_tail_keys = std::move(tails->damaged_keys)};
@@ -150,6 +161,7 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
         has_unexplained_gap(story))
       return load_content(store, std::move(request), /*may_omit_shared_objects=*/false);
   }
+  if (!replayed_paths.empty()) content.retired_stories = list_retired_stories(image);
   if (!image.get_status()) return image.get_status().error();
   return content;
 }
