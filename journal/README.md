@@ -105,6 +105,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [etcd-gateway](etcd-gateway.md): Requests and watches through the JSON gateway
 - [etcd-versions](etcd-versions.md): Versions 3.4 to 3.6, and authentication
 - [etcd-load](etcd-load.md): The load of 1,000 nodes and 20,000 stories
+- [history-benchmark](history-benchmark.md): Measuring a year of history in minutes
 - [long-history](long-history.md): Starting with the metadata of a long history
 - [etcd-rollback](etcd-rollback.md): Detecting an outdated etcd
 - [etcd-recovery](etcd-recovery.md): Rebuilding a lost etcd

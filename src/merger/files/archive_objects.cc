@@ -136,13 +136,17 @@ Result<std::vector<ArchiveObject>> list_rewritten_objects(ObjectStore& store, Se
 
 Result<std::string> read_archived_ranges(ObjectStore& store, SegmentFileId file, const std::vector<ByteRange>& ranges,
                                          RewrittenFilePointer& rewritten) {
-  const auto read_range = [&](ByteRange range) -> Result<std::string> {
-    if (!rewritten) return store.read_object(make_archive_key(file), range.offset, range.size_bytes);
-    const Result<uint64_t> offset = find_packed_offset(rewritten->entries, range);
-    if (!offset) return Error{ErrorCode::kNotFound, offset.error().message};  // Another successor may have the entry.
-    return store.read_object(rewritten->object.key, *offset, range.size_bytes);
-  };
-  return read_archived_file(store, file, rewritten, ranges, [&] { return read_byte_ranges(ranges, read_range); });
+  return read_archived_file(store, file, rewritten, ranges, [&]() -> Result<std::string> {
+    const std::string key = rewritten ? rewritten->object.key : make_archive_key(file);
+    std::vector<ByteRange> stored_ranges = ranges;
+    for (ByteRange& range : stored_ranges) {
+      const Result<uint64_t> offset = rewritten ? find_packed_offset(rewritten->entries, range) : range.offset;
+      if (!offset) return Error{ErrorCode::kNotFound, offset.error().message};  // Another successor may have the entry.
+      range.offset = *offset;
+    }
+    return read_byte_ranges(stored_ranges,
+                            [&](ByteRange range) { return store.read_object(key, range.offset, range.size_bytes); });
+  });
 }
 
 Result<std::string> read_archived_ranges(ObjectStore& store, const Extent& extent, const std::vector<ByteRange>& ranges,
