@@ -26,7 +26,8 @@ print(pyarrow.parquet.read_metadata(sys.argv[4]).num_rows)
 def fill_archive(directory: Path, bench_arguments: list[str], replay_command: list[str]) -> int:
     """Returns the number of events that the cluster's own replay has."""
     try:
-        endpoint = run_storylog("local", "start", f"--directory={directory}")["endpoint"]
+        settings = ["--set=tiers.archive_after=30s", "--set=tiers.archive_grace=1s"]
+        endpoint = run_storylog("local", "start", f"--directory={directory}", *settings)["endpoint"]
         os.environ["STORYLOG_ENDPOINT"] = endpoint
         options = ["--shape=bulk", "--readers=1", "--warmup=0s"]
         run_storylog("bench", f"--chronicle={CHRONICLE}", *options, *bench_arguments)
