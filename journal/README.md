@@ -118,6 +118,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage
 - [process-exit](process-exit.md): Flushing writers at exit and on signals
+- [json-output](json-output.md): Replays as JSON on several threads
 - [http-api](http-api.md): Rights, statuses and speed of the HTTP API
 - [name-resolution](name-resolution.md): Several addresses, and a silent name server
 - [packages-and-payloads](packages-and-payloads.md): Portable packages, NaN and export columns

@@ -59,6 +59,9 @@ One thread decoded 240,000 renewals of 6,000 claims and applied them to a table,
 
 In the simulator, which counts no CPU time, renewals of those 6,000 claims resume within 1 s of a leader's power loss or of a split.
 
+The example in [Jobs on Slurm](../docs/user/slurm.md) ran on one node of Debian's Slurm 22.05 without cgroups. An array that was submitted twice ran each trial once. A cancelled job released its claim,
+and its resubmission won. A job kept its lease and all 250 events through 35 s without the cluster, after which a second job lost the claim. A node's failure and the epilog were not tried there.
+
 ## Wrong guesses
 
 - **`accepted_loss_through` seemed to say whether a lost range is accepted.** It is a time, so an acceptance also covers a segment of an earlier time that is lost later. A read

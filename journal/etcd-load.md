@@ -40,6 +40,34 @@ minute that lacks none of its own writes; coordinators and mergers still detect 
 Nodes already started with a random member, but stayed with whichever answered a hedged request. After the leader's pause, its connections fell from 2,400 to 1,100 and did not return.
 A node now probes its own member every 15 s. The first version made the member that answered last the preferred one, so a request in flight undid the return; the test found that.
 
+## Three members and 1,500 stories
+
+etcd took 18-22% of the servers' CPU time there. A trace of the requests under load, with three coordinators and two mergers, showed:
+
+| Source | Before | Change | After |
+|---|---|---|---|
+| Catalog reads of `EmptyTailArchiver`, one story at a time and each through the Raft log | 112 of 140-154 transactions/s during a pass | Pages of 125 stories, and concurrent catalog reads share a request | 43 transactions/s in all |
+| The mirrors' probes of their member, 20 a second each | 96 reads/s, even when idle | Three of four are `GET /version` while no request is pending | 34-43 reads/s; see below |
+| Catalog writes, which five mirrors watch | 330-450 records/s | None | |
+
+Cores of all three members on an idle 32-core machine, in three alternating runs with both changes:
+
+| Load | 0.4.0 | After |
+|---|---|---|
+| None | 0.29, 0.29, 0.31 | 0.29, 0.33, 0.32 |
+| 50,000 events/s from 1,500 writers for 40 s | 0.90, 1.03, 0.92 (21-22%) | 0.60, 0.67, 0.67 (15-16%) |
+
+Half of the remainder is the idle cost, which does not grow with the stories.
+
+Wrong guesses:
+
+- The probes seemed to be the idle cost, but the cheaper ones gained nothing measurable. In a profile on a busy machine, 40% of etcd's time was in the kernel, mostly in wake-ups, which
+  each request and each heartbeat causes. They were **removed again**, because only a read notices a member's stalled disk. Commit 50eb3cf4 has them.
+- Sharing requests among concurrent reads changed nothing by itself, because the one caller that mattered ran two at a time.
+- `GOMAXPROCS=2` and `GOGC=400` made no difference beyond the noise of a busy machine.
+
+Fewer probes or heartbeats would lower the idle cost, but both set how long a failover takes.
+
 ## Memory
 
 In a 30-minute run, memory was still rising on keepers and etcd. No leak was found.

@@ -340,6 +340,13 @@ TEST_F(ClaimLeaderTest, ConditionCountsOnlyItsRunsAndNoRenewal) {
   EXPECT_THAT(run_call({.claim_id = "b", .unchanged_since = start, .unchanged_run_ids = {"b"}}), HasVerdict(kStale));
 }
 
+TEST_F(ClaimLeaderTest, ConditionWaitsForATimeThatItsClientHasSeen) {
+  create_story();
+  const Timestamp seen_time = simulator.get_time() + 3s;
+  EXPECT_THAT(run_call({.unchanged_since = seen_time}), HasClaimError(ErrorCode::kInvalidArgument));
+  EXPECT_THAT(run_call({.min_timestamp = seen_time, .unchanged_since = seen_time}), HasVerdict(kApplied));
+}
+
 TEST_F(ClaimLeaderTest, LateEventMakesAPendingTakeStale) {
   create_story({.acceptance_window = 5s});
   const auto reply = start_pending_take({.lease = 1h, .pool = "gpus", .pool_limit = 1});

@@ -36,9 +36,6 @@ class RequestHandler(BaseHTTPRequestHandler):
         response = self.send_upstream(request)
         return response.status, json.load(response)
 
-    def do_GET(self):
-        self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{}")  # A probe of /version.
-
     def do_POST(self):
         request = json.loads(self.rfile.read(int(self.headers["content-length"])))
         if self.path == "/v3/watch":

@@ -239,8 +239,11 @@ void ClaimCall::check_condition() {
   const Timestamp now = leader_.partition.log.advance_clock();
   const Timestamp unchanged_since = request_.unchanged_since.value();
   if (unchanged_since > now + kMaxStampLead) {
-    return fail_call(make_error(ErrorCode::kInvalidArgument, "unchanged_since={} is after the cluster's time, {}",
-                                unchanged_since, now));
+    const std::string cause = fmt::format("unchanged_since={} is after the cluster's time, {}", unchanged_since, now);
+    // The client may have seen that time at a keeper whose clock has stepped forward before this one's.
+    return unchanged_since <= request_.min_timestamp + kMaxStampLead
+               ? wait_to_retry({ErrorCode::kUnavailable, cause}, kRetryDelay)
+               : fail_call({ErrorCode::kInvalidArgument, cause});
   }
   const StoryDescriptor& story = store_.get_shard().record.story;
   ClaimCondition condition{std::max(unchanged_since, unchanged_through_),

@@ -31,10 +31,6 @@ constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
 constexpr Duration kUrgentProbeInterval = 50ms;
-// A read costs a member several times as much as kVersionTarget, which bypasses its gRPC server. Only a read reports
-// the Raft term and can notice a stalled disk, so every fourth probe is one, and so is each while a request is pending.
-constexpr uint64_t kProbesPerRead = 4;
-constexpr std::string_view kVersionTarget = "/version";
 constexpr Duration kFailureLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
 constexpr size_t kMaxQueuedRequestCount = 32768;
@@ -46,8 +42,6 @@ struct GatewayClient::Request final : RetriedCall::Handler {
       : client(client), target(target), body(std::move(body)), callback(std::move(callback)) {}
 
   bool is_authentication() const { return target == kAuthenticationTarget; }
-
-  bool is_version_attempt(size_t attempt_index) const { return starts_with_version && attempt_index == 0; }
 
   Duration get_hedge_delay() const {
     if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
@@ -78,9 +72,8 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     last_member = member.address;
     attempt_start_times.push_back(client.runtime_.get_monotonic_time());
     attempts.push_back(client.acquire_connection(member.address));
-    const bool asks_version = is_version_attempt(attempts.size() - 1);
     attempts.back()->post_request(
-        asks_version ? kVersionTarget : target, client.token_, asks_version ? SharedBytes() : body,
+        target, client.token_, body,
         std::bind_front(&Request::handle_response, this, member.address, attempts.size() - 1, client.token_));
   }
 
@@ -95,7 +88,6 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
     Result<json::object, GatewayError> reply =
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
-    if (response && is_version_attempt(attempt_index)) reply = json::object();  // Any response shows that it runs.
     if (reply && !is_authentication()) client.record_latency(attempt_start_times[attempt_index]);
     if (!callback) return client.expired_request_.clear();
     if (reply) {
@@ -166,7 +158,6 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   bool has_timed_out = false;
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
-  bool starts_with_version = false;  // An urgent probe's first attempt.
   RetriedCall call{client.runtime_, *this, &client.health_};
 };
 
@@ -248,8 +239,6 @@ void GatewayClient::probe_used_members() {
       is_urgent |= observer->is_urgent;
     }
   }
-  const bool needs_read =
-      ++probe_round_ % kProbesPerRead == 0 || !std::ranges::all_of(active_requests_, &Request::is_urgent_probe);
   for (const Address& member : members) {
     if (!is_urgent || !probed_members_.insert(member).second) continue;
     // It bypasses the queue, because all active requests may be waiting for the silent member.
@@ -258,7 +247,6 @@ void GatewayClient::probe_used_members() {
         [this, member](const Result<json::object>& /*reply*/) { probed_members_.erase(member); });
     request.first_member = member;
     request.is_urgent_probe = true;
-    request.starts_with_version = !needs_read;
     request.start_call();
   }
 }

@@ -92,7 +92,6 @@ class GatewayClient {
   SilenceTimeout silence_timeout_;
   uint64_t raft_term_ = 0;
   std::optional<PeriodicTimer> observer_timer_;
-  uint64_t probe_round_ = 0;
   PeriodicTimer connection_timer_;
   PeriodicTimer probe_timer_;
   CallbackScope scope_;

@@ -59,15 +59,14 @@ void HttpConnection::post_request(std::string_view target, std::string_view toke
   exchange_->on_line = std::move(on_line);
   // Without Accept, etcd takes a request that has no token for one of the user whom its own certificate names.
   const std::string header = fmt::format(
-      "{} {} HTTP/1.1\r\n"
+      "POST {} HTTP/1.1\r\n"
       "Host: {}\r\n"
       "{}"
       "Grpc-Metadata-hasleader: true\r\n"
       "Accept: application/json\r\n"
       "Content-Type: application/json\r\n"
       "Content-Length: {}\r\n\r\n",
-      body.empty() ? "GET" : "POST", target, address_, token.empty() ? "" : fmt::format("Authorization: {}\r\n", token),
-      body.size());
+      target, address_, token.empty() ? "" : fmt::format("Authorization: {}\r\n", token), body.size());
   connection_->write(header, std::move(body));
 }
 

@@ -30,7 +30,7 @@ class HttpConnection {
   bool is_open() const { return connection_ != nullptr; }
 
   // Requires is_open(). `token` is empty or an etcd authentication token. If `on_line` is given and the status is 200,
-  // it gets each line of the body as it arrives, and `on_response` gets the remainder. An empty `body` makes it a GET.
+  // it gets each line of the body as it arrives, and `on_response` gets the remainder.
   void post_request(std::string_view target, std::string_view token, SharedBytes body,
                     Callback<HttpResponse> on_response, std::function<void(std::string_view)> on_line = {});
 

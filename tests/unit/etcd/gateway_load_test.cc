@@ -34,12 +34,7 @@ struct FakeMember {
       Connection* connection = connections.emplace_back(std::move(accepted)).get();
       if (isolates_new_connections) isolated_connections.insert(connection);
       const auto on_data = [this, connection, request = std::make_shared<std::string>()](std::string_view bytes) {
-        if (request->append(bytes).starts_with("GET /version ") && request->ends_with("\r\n\r\n")) {
-          request->clear();
-          ++version_request_count;
-          send_reply(*connection, 200, {{"etcdserver", "3.4.23"}});
-        }
-        if (request->ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
+        if (request->append(bytes).ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
       };
       connection->set_handlers({.on_data = on_data});
     });
@@ -96,7 +91,6 @@ struct FakeMember {
   bool isolates_new_connections = false;
   std::set<Connection*> isolated_connections;  // They reach a member of the same host name that has no leader.
   size_t range_request_count = 0;
-  int version_request_count = 0;
   size_t visited_key_count = 0;
   size_t password_check_count = 0;
   std::list<PasswordCheck> password_checks;
@@ -170,7 +164,7 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
 TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
   std::map<Address, SimulatedProcess*> processes = {{"member:1", &member_process_}};
   SimulatedProcess& other_process = *(processes["other:1"] = &simulator_.start_process("other"));
-  const auto& other_member = other_process.emplace<FakeMember>(other_process, "other:1");
+  other_process.emplace<FakeMember>(other_process, "other:1");
   SimulatedProcess& process = simulator_.start_process("client");
   auto& client = process.emplace<etcd::GatewayClient>(process, process.get_network(),
                                                       EtcdOptions{.endpoints = {"member:1", "other:1"}});
@@ -188,8 +182,6 @@ TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
     simulator_.run_for(duration);
     used_process.resume();
   };
-  simulator_.run_for(2s);
-  EXPECT_NEAR(member_.version_request_count + other_member.version_request_count, 30, 2);  // Of 40 probes.
   pause_used_member(170ms);
   EXPECT_EQ(failover_count, 1U);
   for (int pause_index = 0; pause_index < 12; ++pause_index) pause_used_member(300ms);
