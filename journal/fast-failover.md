@@ -24,9 +24,10 @@ Readers hedged to a follower after 140 ms, which would have hidden the gain. The
 - A reset of all of a leader's connections caused a failover in each of 6 runs of 20 resets, because the probe was lost with the same reset. It is now repeated once.
 - The longest timeout first applied for 4 s after a stall, and doubled only if that had expired. With pauses of up to 140 ms every second, one lull
   caused a failover in 1 of 6 runs of 200 pauses. Each stall now doubles it, up to 2 minutes, and those runs have none.
+- A new keeper's timeout first shrank from its start. Under the same pauses, one run then had a failover after 6.7 s. It now keeps the longest timeout for 12 s.
 
 **Costs.** The first pause of 75 to 200 ms on a machine that has been steady causes a failover, which it did not before. A keeper has the old timeout for its
-first seconds, and while its CPU is saturated.
+first 12 s, and while its CPU is saturated.
 
 ## Figures
 
@@ -39,3 +40,15 @@ The longest time-to-final of any event in the simulator, whose disks and etcd ar
 | Cut off from all servers, but not from clients | 86 to 194 |
 
 In the last case the old leader still sends an idle reader its last progress, up to 80 ms after the cut, which restarts that reader's hedge delay.
+
+On real processes, `bench/run_degraded_nodes.py` ran 5,000 events/s on a 32-core machine with a load average of 110, once for each fault:
+
+| Fault of a leader | Longest time-to-final, ms | Longest freeze of a busy story, ms |
+|---|---|---|
+| Killed | 102 | 68 |
+| Paused | 153 | 95 |
+| Cut off from all keepers and etcd | 211 | 117 |
+| 30% loss on incoming connections | 733 | 93 |
+
+A writer whose recent latency was high looked for a new leader only at every 60 ms, which may explain the third row, and now does so every 20 ms.
+Without a fault, three such clusters started no epoch in two minutes, while the load average rose to 400 and stories froze for up to 196 ms.

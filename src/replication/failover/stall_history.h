@@ -17,7 +17,7 @@ class StallHistory {
   StallHistory(const ReplicationOptions& options, MonotonicTime now)
       : max_timeout_(options.failover_timeout),
         min_timeout_(std::min(std::max(max_timeout_ * 3 / 8, options.idle_interval * 15 / 8), max_timeout_)),
-        peak_((max_timeout_ - min_timeout_) / kDelayFactor),
+        observation_end_(now + kMinObservationDuration),
         peak_time_(now) {}
 
   void record_delay(Duration delay, MonotonicTime now) {
@@ -30,13 +30,14 @@ class StallHistory {
 
   // `latency` is a further delay that applies now.
   Duration get_silence_timeout(MonotonicTime now, Duration latency = {}) const {
-    if (now < stall_time_ + hold_duration_) return max_timeout_;
+    if (now < std::max(observation_end_, stall_time_ + hold_duration_)) return max_timeout_;
     return std::min(min_timeout_ + kDelayFactor * std::max(get_peak(now), latency), max_timeout_);
   }
 
  private:
   static constexpr int kDelayFactor = 2;
   static constexpr Duration kHalfLife = std::chrono::seconds(4);
+  static constexpr Duration kMinObservationDuration = std::chrono::seconds(12);
   static constexpr Duration kMaxHoldDuration = std::chrono::minutes(2);
   static constexpr Duration kMinStallGap = std::chrono::seconds(1);
 
@@ -54,7 +55,8 @@ class StallHistory {
 
   const Duration max_timeout_;
   const Duration min_timeout_;
-  Duration peak_;
+  const MonotonicTime observation_end_;  // Until then, the absence of stalls may be chance.
+  Duration peak_{};
   MonotonicTime peak_time_;
   MonotonicTime stall_time_ = MonotonicTime::min();
   Duration hold_duration_{};

@@ -82,7 +82,7 @@ TEST_P(FailureDetectorTest, KeepsALeaderThatAnswersWhileAllDisksStall) {
   EXPECT_EQ(get_claim_count(), claim_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, FailureDetectorTest, testing::Range(1, 7));
+INSTANTIATE_TEST_SUITE_P(Seeds, FailureDetectorTest, testing::Range(1, 13));
 
 }  // namespace
 }  // namespace storylog
