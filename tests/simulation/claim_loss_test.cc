@@ -60,9 +60,6 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
   void take_over_claim(Session& session) {
     ASSERT_FALSE(take_claim(session, "second")->won);
     simulator.run_for(1200ms);
-    if (take_claim(session, "second")->won) return;
-    // The preferred leader may have returned meanwhile, and started the lease once more.
-    simulator.run_for(1200ms);
     ASSERT_TRUE(take_claim(session, "second")->won);
   }
 
