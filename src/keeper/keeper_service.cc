@@ -164,7 +164,7 @@ void KeeperService::handle_append(AppendCall call) {
   const Result<size_t> event_count = validate_append_framing(call);
   if (!event_count) return call.responder.send_error(event_count.error());
   call.event_count = *event_count;
-  context_.tick_selector.count_request(call.event_count);
+  context_.tick_selector.count_append(call.request.writer, call.event_count);
   if (replica == nullptr) return send_rejection(call.responder, make_no_replica_rejection(call.request.partition));
   replica->handle_append(std::move(call));
 }
@@ -176,10 +176,15 @@ size_t KeeperService::compute_index_bytes() const {
 }
 
 KeeperLoad KeeperService::make_load_report() const {
-  KeeperLoad report{.loop_utilization = resource_monitor_.get_cpu_meter().get_loop_utilization(),
-                    .own_utilization = resource_monitor_.get_cpu_meter().get_own_utilization(),
-                    .cpu_utilization = resource_monitor_.get_cpu_meter().get_cpu_utilization(),
-                    .stolen_share = resource_monitor_.get_cpu_meter().get_stolen_share(),
+  const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
+  // Spare CPU time that is spent on latency is no load, and a long tick must not hide load.
+  const double load_factor = context_.tick_selector.compute_load_factor();
+  const double own_utilization = std::min(load_factor * cpu_meter.get_own_utilization(), 1.0);
+  const double other_utilization = cpu_meter.get_cpu_utilization() - cpu_meter.get_own_utilization();
+  KeeperLoad report{.loop_utilization = std::min(load_factor * cpu_meter.get_loop_utilization(), 1.0),
+                    .own_utilization = own_utilization,
+                    .cpu_utilization = std::min(own_utilization + other_utilization, 1.0),
+                    .stolen_share = cpu_meter.get_stolen_share(),
                     .timer_delay = resource_monitor_.get_timer_delay(),
                     .wal_bytes = get_wal_bytes_(),
                     .index_bytes = compute_index_bytes(),

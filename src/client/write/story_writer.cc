@@ -107,8 +107,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
  private:
   TickTime get_next_tick_time(MonotonicTime now, Duration timeout) const {
     if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
-    const Timestamp cluster_time = session_.convert_to_cluster_time(now);
-    return now + (compute_next_tick(cluster_time, tick_) - cluster_time);
+    return now + compute_send_delay(session_.convert_to_cluster_time(now), tick_);
   }
 
   void add_event(const EventView& event, PendingAppend&& append, MonotonicTime now, Duration timeout,
@@ -161,8 +160,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     if (now >= layout_check_time_) expire_unresolved_events(now);
     if (!queue_.can_send()) {
       for (auto& [shard, sender] : std::exchange(senders_, {})) sender.expire_batches(now);
-      queue_.fail_remaining_events();
     }
+    queue_.fail_remaining_events();
     queue_.release_held_batches(now);
     MonotonicTime step_time =
         std::min(shard_map_ ? route_events(now) : wait_for_layout(now), deleted_story_retry_time_);
