@@ -58,7 +58,9 @@ def test_archive_serves_the_events_after_a_restart_and_reports_damage(start_clus
     assert replay_events(cluster) == replay_events(cluster, "--tier=archive") == events
     assert get_replay_error(cluster, "--tier=merged") == "NOT_FOUND"
 
+    cluster.stop_nodes()  # The mergers have cached the intact blocks.
     flip_bits(cluster.directory.glob("archive/packs/*/*/*.pack"))
+    cluster.start_nodes()
     assert get_replay_error(cluster) == "DATA_LOSS"
 
 
