@@ -17,7 +17,7 @@ struct KeeperContext {
   NodeContext node;
   KeeperOptions options;
   Session& session;
-  TickSelector tick_selector{options.tick_thresholds};
+  TickSelector tick_selector{options.min_tick};
   AppendScheduler append_scheduler{node.runtime, options};
   ReadScheduler read_scheduler{node.runtime};
   QuotaEnforcer quotas;

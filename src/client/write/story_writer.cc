@@ -107,8 +107,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
  private:
   TickTime get_next_tick_time(MonotonicTime now, Duration timeout) const {
     if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
-    const Timestamp cluster_time = session_.convert_to_cluster_time(now);
-    return now + (compute_next_tick(cluster_time, tick_) - cluster_time);
+    return now + compute_send_delay(session_.convert_to_cluster_time(now), tick_);
   }
 
   void add_event(const EventView& event, PendingAppend&& append, MonotonicTime now, Duration timeout,
