@@ -53,3 +53,8 @@ heartbeat interval of 25 ms gives ten distinct random timeouts instead of five, 
 In the simulator, with etcd stalled for 500 ms, the longest time-to-final was 523 to 545 ms, whether the zone was destroyed, paused or cut off. If the cut-off zone still reached etcd, it was 196 to 216 ms.
 Idle clients, new clients, new stories and split stories took at most 323 ms without an election.
 The wait of 5.8 s that was reported for 0.4.0 after a cut did not occur, neither there nor on real processes. The report has no script, and these scenarios were not run on 0.4.0, so its cause is unknown.
+
+`tests/fault/zone_benchmark.py` measures real processes, and always fails the zone with etcd's leader. Its only run so far was on a 32-core machine with a load average of about 130, with
+1,500 events/s: the longest time-to-final was 487 ms after a kill, and 873 and 949 ms after two cuts, without an error. The margin after a cut is thin, and an idle machine has not been measured.
+
+**A side effect.** Tests that needed two partitions without common keepers had relied on the old placement's variety, and now reshard until they have them.

@@ -124,7 +124,7 @@ class LossAcceptanceTest : public testing::Test {
 
 TEST_F(LossAcceptanceTest, LaterLossOfEarlierClaimsIsNotAccepted) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 30s}}));
-  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
   const std::vector<ShardDescriptor> sources = list_shards();
   ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
   append_to_every_shard();
@@ -183,7 +183,7 @@ TEST_F(LossAcceptanceTest, SecondLossInsideAnAcceptedOpenRangeIsNotAccepted) {
 
 TEST_F(LossAcceptanceTest, AcceptanceDirectlyAfterTheReopeningAppliesToIntactShards) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}}));
-  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
   const std::vector<ShardDescriptor> shards = list_shards();
   ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
   ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
@@ -595,7 +595,7 @@ TEST_F(DelayedAcceptanceTest, DoesNotApplyToALaterLossOfAFormerShard) {
 
 TEST_F(DelayedAcceptanceTest, CommandDirectlyAfterTheReopeningAppliesToEveryShard) {
   ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory, {.acceptance_window = 1s}}));
-  ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+  ASSERT_NO_FATAL_FAILURE(split_across_keepers());
   const std::vector<ShardDescriptor> shards = list_shards();
   ASSERT_NO_FATAL_FAILURE(lose_log(shards[1].partition, shards[0].partition));
   run_accept_command();
@@ -675,7 +675,7 @@ class OutdatedCatalogTest : public LossAcceptanceTest {
 
   void recover_without_claims(bool loses_second_log) {
     ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
-    ASSERT_TRUE(call_coordinator(ReshardStoryRequest{kStory, 2}));
+    ASSERT_NO_FATAL_FAILURE(split_across_keepers());
     simulator_.run_for(1min);
     const auto old_objects = simulator_.get_object_store().get_objects();
     ASSERT_EQ(count_won_claims("run", "first"), kClaimCount);
