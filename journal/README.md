@@ -120,6 +120,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [client-writer](client-writer.md): Deadlines, retries and routing in the writer
 - [writer-queue](writer-queue.md): One queue in the writer
+- [python-payloads](python-payloads.md): Encoding Python payloads natively
 - [client-cost](client-cost.md): What an event costs a client
 - [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage

@@ -652,7 +652,8 @@ def test_events_stay_in_the_spool_until_their_partition_is_reopened(start_cluste
         writer = client.story("lab/job").writer(spool_directory=spool)
         writer.append("before").result(60)
         keepers = [node["name"] for node in cluster.list_nodes("keeper")]
-        for name in keepers:
+        # A failover between two kills could make the keeper that is not wiped one of two members, and nothing is lost.
+        for name in reversed(keepers):
             cluster.kill_node(name)
         writer.append("spooled", kind="outage")
     for name in keepers[:2]:
