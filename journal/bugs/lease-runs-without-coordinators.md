@@ -14,6 +14,9 @@ with unfinished claims now asks every 100 ms instead of every second, because a 
 with short leases noticed, so a take or a listing that depends on those steps asks at once. As for the keepers, a silence below 1 s
 is no outage.
 
+At first, a failover prolonged a lease by over 200 ms, which `PausedCallNoticesAnotherLoss` noticed: an answer took effect only at the next maintenance, and a
+follower asked too rarely for its period to continue. The leader now logs the clock at each answer, and followers ask twice a second.
+
 Setting the clock back after an outage would have kept the slow probe, but a story's clock that stops or moves to another partition meanwhile would keep the
 wrong time.
 

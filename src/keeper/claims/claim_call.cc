@@ -86,12 +86,13 @@ bool ClaimCall::require_ids(bool needs_claim_id) {
   if (!ids_) ids_.emplace(leader_.partition, shard, operation_ids, on_progress_);
   const Result<bool> is_checked = ids_->advance_check(shard, store_.get_summary().expired_through);
   if (!is_checked) {
+    lookup_failure_ = is_checked.error().message;
     is_checked.error().code == ErrorCode::kDataLoss ? fail_call(is_checked.error())
                                                     : wait_to_retry(is_checked.error(), kRetryDelay);
     return false;
   }
   if (!*is_checked) {
-    wait_cause_ = {ErrorCode::kUnavailable, "the lookup of its operation id has not ended"};
+    wait_cause_ = {ErrorCode::kUnavailable, lookup_failure_.value_or("the lookup of its operation id has not ended")};
     return false;
   }
   for (size_t index = 0; index < operation_ids.size(); ++index) {

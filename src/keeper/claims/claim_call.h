@@ -87,6 +87,7 @@ class ClaimCall {
   std::optional<Duration> retention_;  // If a coordinator has answered.
   std::optional<ClaimIdCheck> ids_;    // The finish id, and then the claim's id unless that has the generated form.
   bool checks_claim_id_ = false;       // A finish does not, since that lookup would need a merger.
+  std::optional<std::string> lookup_failure_;  // The last one, which explains a timeout during the retry.
   Lookup lookup_;
   Timestamp unchanged_through_;
   ClaimRecord pending_record_;  // From kPending on.

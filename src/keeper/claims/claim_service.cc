@@ -255,7 +255,12 @@ void ClaimService::handle_loss_change(ShardId shard) {
 }
 
 void ClaimService::run_maintenance() {
-  if (leader_.partition.state.has_open_claims()) lease_clock_.advance_clock();
+  if (leader_.partition.state.has_open_claims()) {
+    lease_clock_.advance_clock();
+    // A failover loses the time that is confirmed but not logged.
+    leader_.partition.keeper.claims.coordinator_probe.wait_for_reply(
+        scope_.bind([this] { lease_clock_.advance_clock(); }));
+  }
   const Timestamp clock = leader_.partition.state.get_clock();
   for (auto reply = replies_by_deadline_.begin(); reply != replies_by_deadline_.end() && reply->first < clock;) {
     replies_.erase(reply->second);

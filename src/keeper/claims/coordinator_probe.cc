@@ -7,8 +7,8 @@
 namespace storylog::keeper {
 namespace {
 
-constexpr Duration kLeaderProbeInterval = 80ms;  // Below that of the maintenance, which may run early.
-constexpr Duration kFollowerProbeInterval = 1s;
+constexpr Duration kLeaderProbeInterval = 80ms;     // Below that of the maintenance, which may run early.
+constexpr Duration kFollowerProbeInterval = 500ms;  // A new leader continues its period.
 constexpr Duration kMaxSilence = 1s;
 
 }  // namespace
@@ -43,6 +43,7 @@ void CoordinatorProbe::send_request(Task callback) {
       available_period_ = period;
       mergers_ = std::move(reply->mergers);
     }
+    for (const Task& observer : std::exchange(observers_, {})) observer();
     callback();
   };
   session_.list_mergers(kMaxSilence, scope_.bind(on_reply));

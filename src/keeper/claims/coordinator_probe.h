@@ -18,9 +18,11 @@ class CoordinatorProbe {
 
   explicit CoordinatorProbe(Session& session) : session_(session) {}
 
-  // Sends a request if one is due: about every 100 ms for a leader, whose lease clock waits for it, and otherwise once
+  // Sends a request if one is due: about every 100 ms for a leader, whose lease clock waits for it, and otherwise twice
   // a second.
   void continue_probing(bool is_leader);
+  // Runs `callback` when the next request ends, even one that was sent before this call.
+  void wait_for_reply(Task callback) { observers_.push_back(std::move(callback)); }
   // Runs `callback` once a request that is sent after this call has been answered or has failed.
   void confirm_availability(Task callback);
   // Returns the latest period in which the coordinators were never silent for a second. It ends when the last answered
@@ -40,6 +42,7 @@ class CoordinatorProbe {
   std::vector<NodeStatus> mergers_;
   bool is_confirming_ = false;
   std::vector<Task> waiters_;  // For the next confirmation.
+  std::vector<Task> observers_;
   CallbackScope scope_;
 };
 

@@ -6,7 +6,7 @@
 namespace storylog::keeper {
 
 // Advances a leader's lease clock, which counts only the time in which an owner could have renewed at this partition.
-// The Proposer logs it, so the next leader continues from a value that is at most 200 ms lower.
+// The Proposer logs it, so the next leader continues from a value that is at most 100 ms and a round trip lower.
 class LeaseClock {
  public:
   LeaseClock(PartitionContext& partition, Proposer& proposer) : partition_(partition), proposer_(proposer) {}
