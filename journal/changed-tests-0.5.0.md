@@ -74,3 +74,61 @@ the load after a change of leader, and `OUTCOME_UNKNOWN` for removed leftovers. 
 
 - The row for a truncated file in `outages.md`; see row 1.
 - "`resend`, a spool and a generated id get `EXPIRED`". A healthy spool did not sync its horizon; see [retry-horizons](retry-horizons.md).
+
+## Second review: packs, zones, failover and the writer
+
+This compares a2134a22 with 51f0daf5, again by reading alone, and the labels are model-labelled. Every changed or deleted line was read, apart from the encoded struct samples.
+Most added tests were matched by their names. No change accepts lost data or a wrong event, but rows 1 and 2 changed a limit to make a test pass.
+
+### Looser without need
+
+| # | Where | What is now accepted | Test that would restore it |
+|---|---|---|---|
+| 1 | `ClosedLoopTest.SettlesAfterACampaignStartAndAfterAKeeperFailure` | 2.5% of delayed events instead of 2%, after one seed had 2.1%. The [measurements](zones.md#few-pairs) show that the old limit was within the spread, but no test as strict replaced it | Require a mean below 2% over 16 seeds, and keep 2.5% for each fixed seed |
+| 2 | `DirectUpload.ARangeIsPublishedAfterItsGracePeriodOrOnceASecondMergerReturns` | Publication after 65 s instead of 60 s, with the same grace period of 60 s. The journal gives no cause. The lower bound, which protects the data, is unchanged | Measure from the upload, and allow the grace period plus the owner's polling interval |
+| 3 | `MergerMachineReboot.StatusOmitsAnUnpublishedFile`, deleted after it had begun to fail | Its status message went with the upload copies. But it was also the only test that two mergers of one rebooted machine publish nothing early, while one record has the old boot id. The cause of the failure is not recorded. By reading, `LocalFileStore` refuses a write to an old incarnation, so no such copy is made | The same reboots in `DirectUpload`. Require no extent within a grace period, and then no problem and all events |
+| 4 | `UploadCopies.IsRetryableWhileTheHoldersAreDown`, `MergerHandsItsCopiesOverBeforeItIsRemoved` and `DrainingHolderKeepsItsCopyUntilTwoMergersHaveOne`, deleted | Copies that 0.4.0 has left are still used, and `archive-storage.md` promises `UNAVAILABLE` while their holders are down. Only `AnUploadCopyIsTheSourceOfALostObject` covers them | In `PackMigration`, lose the object, and then pause or remove the holders |
+| 5 | `UploadCopies.AcceptsInterleavedTransfersOfOneFile`, deleted | `transfer_id` still separates the parts of two transfers, and no test sends two | The same requests for a merged file |
+| 6 | `EtcdTest.ReadFailsIfItsReplyIsOlderThanARequiredRevision`, deleted; `SimulatedMetadata` has no stale reads | Reads pass through Raft, which `test_stale_etcd_reads.py` checks. No unit test requires the remaining refusal of an old page of a listing | A `FakeMember` that answers a page from an old revision |
+| 7 | `test_writers_follow_the_tick_of_a_keeper` sets `keeper.min_tick` | No real keeper has to raise its tick under load. `TickSelectorTest` has only a model of the costs | Saturate one keeper, and require that `storylog_keeper_tick_seconds` rises |
+| 8 | `check_checkpoint_counts` | Stricter than a2134a22, which had no check. But it skips stories with a retention, where extensions occur, and all seeds with a clock jump | Allow one extension for each claim and half of the retention |
+| 9 | `test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_any_two_steps` | It lost the control in which a wrong order fails, and restores one copy instead of three. No copy overlaps the conversion of `segments/` | Require that a copy fails if it lacks the replacing pack. Add the conversion as a second case |
+| 10 | `OutdatedCacheTest.ShortenedRetentionApplies` | It waits 6 s instead of 5 s. That is within the manual's 2 s, and it now also checks the coordinator's cutoff | None is needed, if the step to 6 s was only the timer's phase |
+
+### Required by a design
+
+| Change | Reason | What replaces it |
+|---|---|---|
+| `test_verified_token_works_without_etcd` uses `status` and `replay` instead of `story list` | **Users lose something:** listings now need etcd, because a cache may lag. The changelog says so | As strict about tokens. `StaleReadTest.ListingsNeverOmitANewStory` |
+| `ReplacesAnAbsentHolderOfAnIdleStoryUntilItReturns` waits 10 minutes, and no longer requires a problem meanwhile; two other waits for id indexes rose from 20 and 30 s to 50 and 60 s | **Users lose something:** an id index has one holder for 20 times `tiers.repair_after` | Lookups take under 100 ms meanwhile, and the replacement needs no archive |
+| The other tests of upload copies, `ReusedRanges`, four tests of rewriting, and those of joined copies, deleted | [Packs](packs.md) are published after their grace period, and nothing is rewritten | `Packs`, `DirectUpload`, `PackMigration`, `PackPlanTest`. Reads of rewritten objects keep their tests |
+| Tests set `tiers.archive_grace` to 300 ms or 1 s; `wait_until_archived` and the simulation's last phase allow two more grace periods; 10% of the seeds have the default instead of 25% | `archived_through` waits for the grace period | The tests of the period set their own |
+| `ShedsReadsThatWereQueuedBehindAStalledArchive` and `ShedsPlansThatWouldOutlastTheirCallers`, deleted | Reads wait in a fair queue | Stricter: every read must be served. `FairQueueTest` has the refusal |
+| An idle merger may list 43 times instead of 23 | It lists `packs/` and `segments/` | The same slack of 3. An idle cluster pays for almost twice the listings |
+| `OwnerGetsOneRegistrationPerShardAndSlot` allows four times the requests; `BatchingTest` counts entries per slot | Slots are 2.5 ms apart | The latency limit of 30 ms is unchanged |
+| Four tests of outdated layouts also cut the keepers from etcd; `ChronicleTest` kills the coordinator instead of pausing it | A keeper would otherwise supply the current state, and a slow coordinator is no cut | The same assertions. `SlowLookupTest` now pauses for 5 to 8 s, which restores row 2 of the first review |
+| `InterruptedDeletionLeavesEveryRemainingBackupWhole` allows one leftover intent | Its requests may still arrive | The count of all other objects is exact. `PausedDeletionRemovesNoObjectOfALaterBackup` |
+| `CountsNoStepOfMoreThanFiveSeconds`, deleted | Slow writes count as running time | `ExcludesAPauseWithinASlowStep`, which the mutation `long_step_counts` now names |
+| The tests of forwarding | The relay | `UsesARelayOnlyWhileTheLeaderIsUnreachable`, `test_relay_lends_no_rights` |
+| `archive replay` of a released archive gets `--unverified-history` | The history cannot be proved | The refusal without the flag is asserted |
+
+### Equivalent or stricter
+
+| Change | Result |
+|---|---|
+| `test_archive_serves_the_events_after_a_restart_and_reports_damage` restarts the nodes around the damage | A cached intact block is a right answer. `DamagedOrMissingObjectIsDataLoss` damages a running cluster |
+| `test_events_stay_in_the_spool_until_their_partition_is_reopened` kills the keepers in reverse order | The old order could lose no log, so the test was wrong. The assertions are the same |
+| Two tests of a spool's power loss remove the `*.synced` marker | A power loss before the first sync leaves none. The cases "emptied" and "zeroed" require the report beside a marker |
+| `LossAcceptanceTest` splits across keepers | It establishes what the tests assumed |
+| The history and lease checkers, `FeedTest`, and the expected failures that became ordinary tests | Stricter |
+| 18% of the seeds have zones, without drains and with a healthy start; `degrade_link` only delays in 40% of the cases | New faults take a share of the old ones |
+| `keeper_confirms_any_layout` and `read_ignores_revisions_of_other_nodes`, deleted | They patched deleted code, and mutations of the new rules replace them |
+
+### The manual
+
+No promise in the table of `guarantees.md` is weaker. These statements are:
+
+- That `--unverified-history` can return abandoned events and deletions has moved from the known issues into the fault model, without a fix.
+- Listings of stories and chronicles need etcd.
+- Archiving lags by up to 7 minutes instead of about 30 s. Backups lack that much more, and so does a cluster that loses both holders of a file.
+- An expired event's bytes stay until its whole pack has expired, which can be long after a retention is shortened. A full archive deletes nothing, which is a known issue.
