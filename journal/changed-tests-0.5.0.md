@@ -84,7 +84,7 @@ Most added tests were matched by their names. No change accepts lost data or a w
 
 | # | Where | What is now accepted | Test that would restore it |
 |---|---|---|---|
-| 1 | `ClosedLoopTest.SettlesAfterACampaignStartAndAfterAKeeperFailure` | 2.5% of delayed events instead of 2%, after one seed had 2.1%. The [measurements](zones.md#few-pairs) show that the old limit was within the spread, but no test as strict replaced it | Require a mean below 2% over 16 seeds, and keep 2.5% for each fixed seed |
+| 1 | `ClosedLoopTest.SettlesAfterACampaignStartAndAfterAKeeperFailure` | 2.5% of delayed events instead of 2%, after one seed had 2.1%. The [measurements](zones.md#few-pairs) show that the old limit was within the spread, but no test as strict replaced it | Replaced since by `ClosedLoopDistributionTest`: over 16 seeds, a mean below 1.1%, at most two at 2% or more, and none at 2.5% |
 | 2 | `DirectUpload.ARangeIsPublishedAfterItsGracePeriodOrOnceASecondMergerReturns` | Publication after 65 s instead of 60 s, with the same grace period of 60 s. The journal gives no cause. The lower bound, which protects the data, is unchanged | Measure from the upload, and allow the grace period plus the owner's polling interval |
 | 3 | `MergerMachineReboot.StatusOmitsAnUnpublishedFile`, deleted after it had begun to fail | Its status message went with the upload copies. But it was also the only test that two mergers of one rebooted machine publish nothing early, while one record has the old boot id. The cause of the failure is not recorded. By reading, `LocalFileStore` refuses a write to an old incarnation, so no such copy is made | The same reboots in `DirectUpload`. Require no extent within a grace period, and then no problem and all events |
 | 4 | `UploadCopies.IsRetryableWhileTheHoldersAreDown`, `MergerHandsItsCopiesOverBeforeItIsRemoved` and `DrainingHolderKeepsItsCopyUntilTwoMergersHaveOne`, deleted | Copies that 0.4.0 has left are still used, and `archive-storage.md` promises `UNAVAILABLE` while their holders are down. Only `AnUploadCopyIsTheSourceOfALostObject` covers them | In `PackMigration`, lose the object, and then pause or remove the holders |

@@ -43,7 +43,8 @@ A partition stops if two of its keepers fail together. A cost of 2 for each new 
 A partition beyond a keeper's third costs more than two pairs, so four keepers stay balanced. That also means that no partition moves only to save a pair.
 
 The groups were suspected of limiting the load balancer, because one seed of `ClosedLoopTest` delayed 2.1% of the events, over its limit of 2%. In 16 seeds, the mean was 0.9% with the
-pair cost and 1.1% without, and the worst 2.1% and 3.3%. The limit was within the spread between seeds, and is now 2.5%.
+pair cost and 1.1% without, and the worst 2.1% and 3.3%. Raising the limit to 2.5% was rejected in review. The check now covers those 16 seeds instead of four, with
+limits that the planner without the pair cost misses or just meets: a mean below 1.1%, at most two seeds at 2% or more, and none at 2.5%.
 
 ## Time-to-final
 

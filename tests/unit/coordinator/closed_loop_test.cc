@@ -1,16 +1,30 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "unit/coordinator/modeled_cluster.h"
 
 namespace storylog {
 namespace {
 
+void start_normal_load(ModeledCluster& cluster) {
+  cluster.run_for(5s);
+  cluster.add_zipf_stories(1000, 300'000, 100ms);
+}
+
+// Moves the load to new stories, at 1.2 M events/s. Returns the hot story.
+StoryId move_load_to_campaign(ModeledCluster& cluster, int seed) {
+  cluster.scale_rates(0, 5s);
+  cluster.add_zipf_stories(999, 1'000'000, 5s);
+  return cluster.add_story(200'000, seed % 2 == 0 ? 2s : 5s);
+}
+
 // The cluster has carried 300,000 events/s for 15 s. The parameter is the seed.
 class ClosedLoopTest : public testing::TestWithParam<int> {
  protected:
   ClosedLoopTest() {
-    cluster_.run_for(5s);
-    cluster_.add_zipf_stories(1000, 300'000, 100ms);
+    start_normal_load(cluster_);
     run_phase("normal load", 15s);
   }
 
@@ -23,12 +37,7 @@ class ClosedLoopTest : public testing::TestWithParam<int> {
     return statistics;
   }
 
-  // Moves the load to new stories, at 1.2 M events/s. Returns the hot story.
-  StoryId start_campaign() {
-    cluster_.scale_rates(0, 5s);
-    cluster_.add_zipf_stories(999, 1'000'000, 5s);
-    return cluster_.add_story(200'000, GetParam() % 2 == 0 ? 2s : 5s);
-  }
+  StoryId start_campaign() { return move_load_to_campaign(cluster_, GetParam()); }
 
   ModeledCluster cluster_{static_cast<uint64_t>(GetParam())};
 };
@@ -40,7 +49,6 @@ TEST_P(ClosedLoopTest, SettlesAfterACampaignStartAndAfterAKeeperFailure) {
 
   const ModeledCluster::Statistics steady = run_phase("steady", 60s);
   EXPECT_LT(steady.handoff_count, 20U);
-  EXPECT_LT(steady.delayed_event_count, 0.025 * steady.event_count);
   EXPECT_LT(steady.slow_event_count, 0.005 * steady.event_count);
   EXPECT_LE(cluster_.count_shards(hot_story), 22U);
 
@@ -49,6 +57,26 @@ TEST_P(ClosedLoopTest, SettlesAfterACampaignStartAndAfterAKeeperFailure) {
   cluster_.set_keeper_live(GetParam(), true);
   EXPECT_LT(failure.handoff_count + run_phase("return", 10s).handoff_count, 20U);
   EXPECT_LT(failure.max_delay_seconds, 3);
+}
+
+// The share varies a hundredfold between seeds, so the limits apply to its distribution. See journal/zones.md.
+TEST(ClosedLoopDistributionTest, DelaysFewEventsAfterACampaignStart) {
+  constexpr int kSeedCount = 16;
+  std::vector<double> shares;
+  for (int seed = 1; seed <= kSeedCount; ++seed) {
+    ModeledCluster cluster(seed);
+    start_normal_load(cluster);
+    cluster.run_for(15s);
+    move_load_to_campaign(cluster, seed);
+    cluster.run_for(8s);
+    cluster.run_for(12s);
+    const ModeledCluster::Statistics steady = cluster.run_for(60s);
+    shares.push_back(steady.delayed_event_count / steady.event_count);
+    fmt::print("seed={} delayed_share={:.4f}\n", seed, shares.back());
+  }
+  EXPECT_LT(std::reduce(shares.begin(), shares.end()) / kSeedCount, 0.011);
+  EXPECT_LE(std::ranges::count_if(shares, [](double share) { return share >= 0.02; }), 2);
+  EXPECT_LT(std::ranges::max(shares), 0.025);
 }
 
 TEST_P(ClosedLoopTest, MovesLittleWhileTheWholeClusterIsOverloaded) {
