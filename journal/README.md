@@ -100,6 +100,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
+- [offline-commands](offline-commands.md): Recovery, replays, verification and backups that start from the catalog
+- [retired-stories](retired-stories.md): Deleted stories leave etcd, and listings outlive a compaction
 - [real-object-stores](real-object-stores.md): libcurl, credentials, throttling and NFS
 - [scrub-pace](scrub-pace.md): How fast to scrub the archive
 
@@ -108,6 +110,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [etcd-gateway](etcd-gateway.md): Requests and watches through the JSON gateway
 - [etcd-versions](etcd-versions.md): Versions 3.4 to 3.6, and authentication
 - [etcd-load](etcd-load.md): The load of 1,000 nodes and 20,000 stories
+- [history-benchmark](history-benchmark.md): Measuring a year of history in minutes
 - [long-history](long-history.md): Starting with the metadata of a long history
 - [etcd-rollback](etcd-rollback.md): Detecting an outdated etcd
 - [etcd-recovery](etcd-recovery.md): Rebuilding a lost etcd
@@ -117,10 +120,12 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [client-writer](client-writer.md): Deadlines, retries and routing in the writer
 - [writer-queue](writer-queue.md): One queue in the writer
+- [python-payloads](python-payloads.md): Encoding Python payloads natively
 - [client-cost](client-cost.md): What an event costs a client
 - [retry-horizons](retry-horizons.md): A retry in a later call keeps its first id horizon
 - [spool](spool.md): Keeping events on disk through an outage
 - [process-exit](process-exit.md): Flushing writers at exit and on signals
+- [json-output](json-output.md): Replays as JSON on several threads
 - [http-api](http-api.md): Rights, statuses and speed of the HTTP API
 - [name-resolution](name-resolution.md): Several addresses, and a silent name server
 - [packages-and-payloads](packages-and-payloads.md): Portable packages, NaN and export columns

@@ -86,12 +86,13 @@ bool ClaimCall::require_ids(bool needs_claim_id) {
   if (!ids_) ids_.emplace(leader_.partition, shard, operation_ids, on_progress_);
   const Result<bool> is_checked = ids_->advance_check(shard, store_.get_summary().expired_through);
   if (!is_checked) {
+    lookup_failure_ = is_checked.error().message;
     is_checked.error().code == ErrorCode::kDataLoss ? fail_call(is_checked.error())
                                                     : wait_to_retry(is_checked.error(), kRetryDelay);
     return false;
   }
   if (!*is_checked) {
-    wait_cause_ = {ErrorCode::kUnavailable, "the lookup of its operation id has not ended"};
+    wait_cause_ = {ErrorCode::kUnavailable, lookup_failure_.value_or("the lookup of its operation id has not ended")};
     return false;
   }
   for (size_t index = 0; index < operation_ids.size(); ++index) {
@@ -239,8 +240,11 @@ void ClaimCall::check_condition() {
   const Timestamp now = leader_.partition.log.advance_clock();
   const Timestamp unchanged_since = request_.unchanged_since.value();
   if (unchanged_since > now + kMaxStampLead) {
-    return fail_call(make_error(ErrorCode::kInvalidArgument, "unchanged_since={} is after the cluster's time, {}",
-                                unchanged_since, now));
+    const std::string cause = fmt::format("unchanged_since={} is after the cluster's time, {}", unchanged_since, now);
+    // The client may have seen that time at a keeper whose clock has stepped forward before this one's.
+    return unchanged_since <= request_.min_timestamp + kMaxStampLead
+               ? wait_to_retry({ErrorCode::kUnavailable, cause}, kRetryDelay)
+               : fail_call({ErrorCode::kInvalidArgument, cause});
   }
   const StoryDescriptor& story = store_.get_shard().record.story;
   ClaimCondition condition{std::max(unchanged_since, unchanged_through_),
