@@ -72,10 +72,29 @@ the gather needs punctual slots and was measured with it.
   unchanged, since it was tuned on small machines, which these runs did not cover.
 - **A prediction ends a level, not a fixed threshold.** With "up at 50%, down at 20%", keepers of sparse writers would never return after a burst.
 - **The balancer gets the utilization at the 10 ms tick.** The first version only removed the elastic share. In each of three runs at 150,000/s, one keeper then
-  stayed at the longest tick and p99 was 31-47 ms. The likely cause is that the tick hid its load from the balancer.
+  stayed at the longest tick and p99 was 31-47 ms. The guess was that the tick hid its load from the balancer, but the final runs still had one such keeper.
 - **The late slot stays.** Only the longest tick still has one, and only requests that miss the main slot cause its entry.
 - Dropped: delaying a poll whenever the previous wait was short. It gained nothing in keepers. In the load generator it gave 6-9 ms at 50,000/s,
   but that only changes the measurement.
+
+## Against 0.4.0
+
+e52b9f89 and 6294de4a alternated, both with the newer scripts. [Performance](../docs/performance.md#version-050) has the table. The newer commit also has
+`occurred_at`, the writer's new queue and the new failure detector.
+
+```sh
+K='--keepers 14 --processes 15 --follower-processes 1'
+bench/run_scenarios.py 'baseline --writers 250 --warmup 3s --duration 5s --set tiers.archive_after=2s --set tiers.archive_grace=2s' \
+  "fleet --rate 150000 --duration 5s --append-timeout 2s $K" 'fleet --warmup 7s --duration 4s' 'hot --duration 8s'
+bench/run_peer.py valkey --shards 6 --rate 50000 --writers 250 --compress --warmup 1s --duration 3s
+```
+
+| Goal | Result | What remains |
+|---|---|---|
+| 50,000/s: half of Valkey's p99 | 8.6, 7.9, 11 against 18, 48, 17: met in two runs. Earlier, longer runs of Valkey had 12-14 | A slot of 2.5 ms, and the disk's tail |
+| 150,000/s: 20 ms | 27, 24, 51 | One of 14 keepers stays at the longest tick, although no loop is over 78% busy. Its core may also handle the disk's interrupts; that was not checked. With level 2 forced, p99 was 17-20 |
+| 300,000/s: 35 ms | 89, 80, 123, no better than before, and 8 appends timed out in one run | CPU time. Keepers, load and mergers use 25 cores even at the longest tick, and the busiest of each are saturated |
+| Hot story: 50 ms, freeze 150 ms | 63, 137, 209; freezes 148, 183, 136 | **The first two seconds, which include the ramp's end, got worse:** up to 145-307 ms against 93-156. A later or smaller split is the suspect. Later seconds have 46-118 against 75-190 |
 
 ## Loads beside the goals
 
