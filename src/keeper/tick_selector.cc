@@ -8,6 +8,7 @@
 #include "core/coverage.h"
 #include "core/hash.h"
 
+#include "core/experiment.h"
 namespace storylog::keeper {
 namespace {
 
@@ -86,6 +87,11 @@ void TickSelector::update_tick(Duration interval, double utilization) {
   add_sample(utilization_, utilization);
   level_duration_ += interval;
 
+  if (get_experiment().tick >= 0) {
+    level_index_ = 0;
+    while (kLevels.at(level_index_).tick < get_experiment().tick * 1ms) ++level_index_;
+    return;
+  }
   if (level_index_ + 1 < kLevels.size() && utilization_ > kLevels.at(level_index_).max_utilization) {
     change_level(level_index_ + 1);
     if (get_tick() == kLongTick) STORYLOG_COVER("keeper.long_tick");

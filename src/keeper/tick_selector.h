@@ -32,7 +32,7 @@ class TickSelector {
     double max_utilization = 0;
   };
   static constexpr std::array<Level, 4> kLevels = {
-      {{0ms, 0.75}, {kShortTick / 2, 0.75}, {kShortTick, 0.9}, {kLongTick}}};
+      {{0ms, 0.75}, {kShortTick / 2, 0.75}, {kShortTick, 0.9}, {kLongTick, 1}}};
 
   // Work is in units of the CPU time that one event takes.
   struct Load {

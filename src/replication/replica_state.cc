@@ -20,7 +20,7 @@ ReplicationContext::ReplicationContext(NodeContext node_context, const Replicati
       control_rpc(node.runtime),
       replicate_rpc(node.runtime, /*has_priority=*/true),
       fetch_rpc(node.runtime),
-      local_handler(handler) {}
+      local_handler(handler) { wal.clock_offset = [this] { return node.clock.get_time() - node.runtime.get_wall_time(); }; }
 
 ReplicaStatus ReplicationContext::get_node_status() const {
   return {.incarnation = node.self.incarnation,

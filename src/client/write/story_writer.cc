@@ -13,6 +13,7 @@
 #include "core/names.h"
 #include "schema/tick.h"
 
+#include "core/experiment.h"
 namespace storylog {
 
 using client::AppendBatch;
@@ -102,6 +103,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   TickTime get_next_tick_time(Duration timeout) const {
     if (!options_.waits_for_tick || tick_ <= 0ns || timeout / kMinTicksPerTimeout < tick_) return std::nullopt;
     const MonotonicTime now = runtime_.get_monotonic_time();
+    if (get_experiment().aligned == 2) return now + tick_;
+    if (const Timestamp time = session_.convert_to_cluster_time(now); get_experiment().aligned == 1) return now + (compute_next_tick(time, tick_) - time);
     return now + compute_send_delay(session_.convert_to_cluster_time(now), tick_);
   }
 

@@ -6,6 +6,7 @@
 #include "keeper/route_refresh.h"
 #include "schema/tick.h"
 
+#include "core/experiment.h"
 namespace storylog::keeper {
 namespace {
 
@@ -35,7 +36,7 @@ SendSchedule select_send_schedule(Duration tick, uint32_t shard_count, Duration 
     // This limits the owner to about 5,000 requests a second.
     Duration interval = get_slot_interval(tick);
     while (interval < shard_count * 200us) interval *= 2;
-    return {interval, 800us};
+    return {get_experiment().reg ? get_experiment().reg * 1us : interval, get_experiment().lead ? get_experiment().lead * 1us : 800us};
   }
   if (owner_latency < kSlowOwnerLatency) return {kLongTick / 2, 2500us};
   return {kLongTick, 6ms};

@@ -2,6 +2,7 @@
 
 #include "core/coverage.h"
 
+#include "core/experiment.h"
 namespace storylog::keeper {
 namespace {
 
@@ -99,6 +100,7 @@ Duration FeedIndex::compute_page_interval(ShardId shard) const {
   const size_t reader_count = shards_.at(shard).subscription_count;
   if (reader_count < kMinPacedReaderCount) return 0ns;
   if (reader_count >= kMinSlowlyPacedReaderCount && close_delay_ > kOverloadedCloseDelay) return kMaxPageInterval;
+  if (get_experiment().page) return get_experiment().page * 1ms;
   const Duration interval = std::max(partition_.keeper.tick_selector.get_tick(), kShortTick);
   return reader_count >= kMinSlowlyPacedReaderCount ? 2 * interval : interval;
 }

@@ -6,6 +6,7 @@
 #include "core/logging.h"
 #include "schema/tick.h"
 
+#include "core/experiment.h"
 namespace storylog {
 namespace {
 
@@ -37,7 +38,7 @@ void EntryPacer::request_entry(EntryTiming timing, Instant now) {
     return;
   }
   if (timing == EntryTiming::kSharedTick) shared_tick_end_ = now.monotonic_time + kFrequentClosesDuration;
-  if (requested_slot_ == MonotonicTime::max()) requested_slot_ = find_next_slot(now, get_slot_interval(tick_));
+  if (requested_slot_ == MonotonicTime::max()) requested_slot_ = find_next_slot(now, get_experiment().slot ? get_experiment().slot * 1us : get_slot_interval(tick_));
 }
 
 void EntryPacer::request_frequent_closes(MonotonicTime now) { frequent_closes_end_ = now + kFrequentClosesDuration; }
@@ -63,7 +64,9 @@ MonotonicTime EntryPacer::get_due_time(bool has_uncommitted_entry) const {
   if (immediate_request_count_ == 0) return std::min(requested_slot_, get_close_time());
   // Waiting gathers more requests only if they arrive concurrently, so a single sequential writer never waits.
   const bool is_concurrent = previous_immediate_request_count_ > (has_uncommitted_entry ? 0 : 1);
-  return std::min(requested_slot_, last_entry_.monotonic_time + (is_concurrent ? kMinEntryGap : 0ns));
+  if (is_concurrent && get_experiment().slot)
+    return std::min(requested_slot_, find_next_slot({last_entry_.monotonic_time + kSlotTolerance, last_entry_.cluster_time + kSlotTolerance}, get_experiment().slot * 1us));
+  return std::min(requested_slot_, last_entry_.monotonic_time + (is_concurrent ? (get_experiment().gap ? get_experiment().gap * 1us : kMinEntryGap) : 0ns));
 }
 
 }  // namespace storylog

@@ -11,6 +11,7 @@
 #include "core/logging.h"
 #include "runtime/prefetch.h"
 
+#include "core/experiment.h"
 namespace storylog::io {
 namespace {
 
@@ -84,9 +85,12 @@ void EventLoop::run() {
   while (is_running_) {
     // Only timers that expired before the poll run, so a timeout does not overtake a reply that arrived in time.
     delay_poll();
+    const Duration slept = sleep_time_;
     poll_time_ = wait_for_events();
     const bool has_backlog = undelivered_events_.size() == kMaxEventCount;
-    if (!has_backlog) next_poll_time_ = poll_time_ + count_poll_intervals(undelivered_events_.size()) * poll_interval_;
+    const bool is_keeper = priority_descriptor_count_ > 0;
+    const bool is_sticky = get_experiment().sticky > (is_keeper ? 0 : 1) && sleep_time_ - slept < 100us && !undelivered_events_.empty();
+    if (!has_backlog) next_poll_time_ = poll_time_ + std::max<int>(is_sticky, count_poll_intervals(undelivered_events_.size())) * (get_experiment().poll && is_keeper ? get_experiment().poll * 1us : poll_interval_);
     dispatch_events();
     if (has_backlog) dispatch_priority_events();
     run_timers(poll_time_);
@@ -139,7 +143,7 @@ void EventLoop::remove_priority(const FileDescriptor& descriptor) {
 // would add the delay to the commit's latency, so they end it.
 void EventLoop::delay_poll() {
   if (poll_interval_ == 0ns || !tasks_.empty()) return;
-  const bool has_priority = priority_descriptor_count_ > 0;
+  const bool has_priority = priority_descriptor_count_ > 0 && !get_experiment().nowake;
   const MonotonicTime end_time =
       has_priority && !timers_.empty() ? std::min(next_poll_time_, timers_.begin()->expiry_) : next_poll_time_;
   const MonotonicTime start_time = read_monotonic_clock();

@@ -7,6 +7,7 @@
 #include "core/logging.h"
 #include "runtime/files.h"
 
+#include "core/experiment.h"
 namespace storylog {
 namespace {
 
@@ -179,13 +180,17 @@ void Wal::discard_all_records() {
 
 void Wal::schedule_batch() {
   if (sync_start_time_ || std::exchange(is_batch_scheduled_, true)) return;
-  runtime_.post_task(scope_.bind([this] {
+  Task start_batch = (scope_.bind([this] {
     is_batch_scheduled_ = false;
     sync_start_time_ = runtime_.get_monotonic_time();
     active_batch_ = std::exchange(queued_batch_, {});
     if (!active_batch_.writes.empty()) active_batch_.progress_slot = progress_.encode_slot();
     submit_active_batch();
   }));
+  const Duration delay = get_experiment().gather * 1us - (runtime_.get_wall_time().time_since_epoch() + clock_offset() + 100us) % 2500us + 100us;
+  if (!get_experiment().gather || delay <= 0ns) return runtime_.post_task(std::move(start_batch));
+  static Timer* const timer = runtime_.create_timer().release();
+  timer->start(delay, std::move(start_batch));
 }
 
 void Wal::submit_active_batch() {

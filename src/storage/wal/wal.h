@@ -33,6 +33,7 @@ class Wal {
   Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation, uint64_t file_size_bytes,
       Duration max_file_age);
 
+  std::function<Duration()> clock_offset;
   // Syncs the existing files and reports their intact records in order, then calls `on_recovered`. No other method
   // may be called before that.
   void recover_records(RecordHandler on_record, Task on_recovered);
