@@ -40,7 +40,10 @@ The same wait removes the false `DATA_LOSS` after a stalled mirror, and covers d
 Archives of earlier releases get no allowance either. Those releases stored the cutoff in the story's record, an urgent key, before they deleted a file. An `rclone` copy
 that took its metadata before such a deletion and its objects afterwards now reports that range as lost, which is all that it can prove.
 
-**Cost.** A deletion waits for the mirror's deferred delay, up to 30 s. An archive that refuses even the mirror's small writes frees no space by itself. The barrier does not
-wait for a grace period, so an archive that loses the newest mirror object in a power loss can show a loss until a merger has rewritten the mirror.
+**Cost.** A deletion waits for the mirror's deferred delay, up to 30 s. An archive that refuses even the mirror's small writes frees no space by itself.
+
+**Power loss.** At first a deletion followed the barrier at once, so an archive that dropped its newest mirror objects and kept the deletion showed a false loss.
+Now it passes the barrier, waits for `tiers.archive_grace`, and passes the barrier again: up to 3 minutes with the defaults. The wait is not inside `MirrorBarrier`, whose other callers
+need none: `UploadCopyCollector` waits for one file at a time. A mirror object that is lost and rewritten during that grace period gets no new one, so two power losses within two grace periods can still show it.
 
 **Tests.** `test_lost_object_of_a_stopped_cluster_does_not_count_as_expired`, the counterexample `test_object_that_was_collected_just_before_a_stop_is_no_loss`, and `StalledMirror.*`.

@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "merger/catalog/expiry.h"
 #include "merger/catalog/obsolete_entries.h"
+#include "merger/maintenance/durable_mirror.h"
 #include "merger/packs/pack_plan.h"
 #include "runtime/concurrent_loop.h"
 
@@ -206,7 +207,7 @@ void PackCollector::delete_packs(Packs packs, std::set<SegmentFileId>& pending_f
                                                on_done();
                                              });
   };
-  tiers_.mirror_barrier.wait_until_mirrored([this, obsolete, delete_pack] {
+  wait_until_mirror_is_durable(tiers_, [this, obsolete, delete_pack] {
     run_concurrent_loop(tiers_.runtime, obsolete->size(), kDeletionConcurrency, delete_pack, [] {});
   });
 }

@@ -50,6 +50,25 @@ TEST_F(StalledMirror, DelaysTheDeletionOfADeletedStorysObject) {
   });
 }
 
+// The archive loses power just after the deletion. It keeps that, but no mirror object that is younger than
+// tiers.archive_grace.
+TEST_F(StalledMirror, PowerLossAfterADeletionIsNoLoss) {
+  constexpr Duration kStep = 100ms;
+  options_.archive_grace = MergerOptions().archive_grace;
+  start_and_archive_events({.retention = 10min});
+  const std::string key = get_object_key();
+  std::map<std::string, Duration> object_ages;
+  for (int step = 0; step * kStep < 20min && objects_.contains(key); ++step) {
+    simulator_.run_for(kStep);
+    for (const auto& object : objects_) object_ages[object.first] += kStep;
+  }
+  ASSERT_FALSE(objects_.contains(key));
+  std::erase_if(objects_, [&](const auto& object) {
+    return object.first.starts_with("metadata/") && object_ages.at(object.first) < options_.archive_grace;
+  });
+  expect_no_loss();
+}
+
 TEST_F(StalledMirror, KnownIssueDeletionFreesSpaceInAFullArchive) {
   start_and_archive_events();
   const std::string key = get_object_key();
