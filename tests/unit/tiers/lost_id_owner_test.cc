@@ -1,4 +1,4 @@
-// A split story whose id owner loses its log while no merger can publish the lost range.
+// A story whose id owner loses its log, mostly while it is split and no merger can publish the lost range.
 #include <gtest/gtest-spi.h>
 
 #include "client/read/range_reader.h"
@@ -134,6 +134,30 @@ TEST_F(LostIdOwner, IntactShardsSurviveTheLossOfAnUploadWithLostEventsAndOfItsOn
   const TimestampsById retries = append_ids(kIdCount);
   EXPECT_EQ(retries.size(), kIdCount);
   EXPECT_TRUE(std::ranges::includes(retries, surviving_events));
+}
+
+TEST_F(LostIdOwner, KnownIssueFindsAPublishedGeneratedIdFromAClockThatIsAhead) {
+  scenario_.keeper_count = 8;
+  start_cluster();
+  const auto append_id = [&](const std::string& operation_id) {
+    std::optional<AppendResult> result;
+    writer_->append_event({.operation_id = operation_id}, [&](const AppendResult& appended) { result = appended; });
+    simulator_.run_until([&] { return result.has_value(); }, 10min);
+    return result.value();
+  };
+  const std::string current_id = format_generated_id({session_->estimate_cluster_time(), WriterId{1}});
+  const std::string future_id = format_generated_id({session_->estimate_cluster_time() + 10min, WriterId{1}});
+  ASSERT_TRUE(append_id(current_id));
+  ASSERT_TRUE(append_id(future_id));
+  append_events();
+  wait_until_merged();
+  lose_owner_partition();
+  simulator_.run_for(36s);
+  const AppendResult current_retry = append_id(current_id);
+  const AppendResult future_retry = append_id(future_id);
+  ASSERT_TRUE(current_retry && future_retry);
+  EXPECT_TRUE(current_retry->duplicate);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(future_retry->duplicate), "future_retry");
 }
 
 }  // namespace
