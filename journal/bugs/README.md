@@ -269,6 +269,7 @@
 - [two-nearly-full-keepers](two-nearly-full-keepers.md): Two nearly full keepers both left
 - [undetected-mixed-histories](undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend
 - [unknown-range-future-events](unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
+- [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreadable-metadata-object](unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-segment-object](unreadable-segment-object.md): One corrupted segment object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync

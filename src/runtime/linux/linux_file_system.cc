@@ -146,6 +146,7 @@ class LinuxFile final : public File {
   Result<uint64_t> get_size() override {
     struct stat status {};
     if (::fstat(descriptor_.get(), &status) != 0) return make_errno_error("get the size of", path_);
+    if (S_ISDIR(status.st_mode)) return make_error(ErrorCode::kUnavailable, "{} is a directory", path_);
     return status.st_size;
   }
 

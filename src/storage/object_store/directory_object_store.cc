@@ -86,14 +86,15 @@ class DirectoryObjectStore final : public ObjectStore {
       if (objects.size() >= max_count) keep_first_objects(objects, max_count);
       if (objects.size() == max_count && key > objects.back().key) break;
       if (name.starts_with('.') || key + static_cast<char>('/' + 1) <= start_after) continue;
-      if (reader_.list_directory(get_path(key))) {
+      const Result<DirectoryEntry> entry = examine_entry(key);
+      if (is_not_found(entry)) continue;
+      if (!entry) return entry.error();
+      if (entry->is_directory) {
         Result<std::vector<ObjectInfo>> descendants = list_range(key + "/", start_after, max_count);
         if (!descendants) return descendants;
         std::ranges::move(*descendants, std::back_inserter(objects));
       } else if (key > start_after) {
-        const Result<uint64_t> size_bytes = get_file_size(get_path(key));
-        if (!size_bytes && !is_not_found(size_bytes)) return size_bytes.error();
-        if (size_bytes) objects.push_back({key, *size_bytes});
+        objects.push_back({key, entry->size_bytes});
       }
     }
     keep_first_objects(objects, max_count);
@@ -104,15 +105,30 @@ class DirectoryObjectStore final : public ObjectStore {
     Result<std::vector<std::string>> names = reader_.list_directory(get_parent_path(get_path(prefix)));
     if (is_not_found(names)) return std::vector<std::string>();
     if (!names) return names;
-    // Only a readable size proves a file. The caller's listing of any other name reports its error.
+    // The caller's listing of an unreadable name reports its error.
     std::erase_if(*names, [&](const std::string& name) {
-      const std::string path = get_path(prefix + name);
-      return name.starts_with('.') || (!reader_.list_directory(path) && get_file_size(path));
+      if (name.starts_with('.')) return true;
+      const Result<DirectoryEntry> entry = examine_entry(prefix + name);
+      return entry && !entry->is_directory;
     });
     return sort_distinct_names(std::move(*names));
   }
 
  private:
+  struct DirectoryEntry {
+    bool is_directory = false;
+    uint64_t size_bytes = 0;  // Of a file.
+  };
+
+  // A listing also fails after an I/O error, so only a readable size proves that `key` is a file.
+  Result<DirectoryEntry> examine_entry(const std::string& key) {
+    const Result<std::vector<std::string>> names = reader_.list_directory(get_path(key));
+    if (names) return DirectoryEntry{.is_directory = true};
+    const Result<uint64_t> size_bytes = get_file_size(get_path(key));
+    if (size_bytes) return DirectoryEntry{.size_bytes = *size_bytes};
+    return make_error(size_bytes.error().code, "{}; {}", size_bytes.error().message, names.error().message);
+  }
+
   Result<std::vector<ObjectInfo>> list_files(const std::string& prefix, bool is_recursive) {
     std::vector<ObjectInfo> objects;
     const Result<std::vector<std::string>> names = reader_.list_directory(get_parent_path(get_path(prefix)));
@@ -121,17 +137,15 @@ class DirectoryObjectStore final : public ObjectStore {
     for (const std::string& name : *names) {
       if (name.starts_with('.')) continue;  // Such as a file server's snapshots, or the temporary files of rsync.
       const std::string key = prefix + name;
-      const bool is_directory = reader_.list_directory(get_path(key)).has_value();
-      if (is_directory && is_recursive) {
+      const Result<DirectoryEntry> entry = examine_entry(key);
+      if (is_not_found(entry)) continue;
+      if (!entry) return entry.error();
+      if (entry->is_directory && is_recursive) {
         const Result<std::vector<ObjectInfo>> descendants = list_tree(key + "/");
         if (!descendants) return descendants.error();
         objects.insert(objects.end(), descendants->begin(), descendants->end());
       }
-      if (is_directory) continue;
-      const Result<uint64_t> size_bytes = get_file_size(get_path(key));
-      if (is_not_found(size_bytes)) continue;
-      if (!size_bytes) return size_bytes.error();
-      objects.push_back({key, *size_bytes});
+      if (!entry->is_directory) objects.push_back({key, entry->size_bytes});
     }
     return objects;
   }

@@ -1,4 +1,4 @@
-// Two mergers share a directory, and one of them sees it through a cache of failed lookups.
+// Two mergers share a directory, and one of them sees it through a cache of failed lookups, or with I/O errors.
 #include <set>
 
 #include "runtime/linux/linux_file_system.h"
@@ -21,6 +21,7 @@ class CachingFileSystem final : public FileSystem {
 
   Result<std::vector<std::string>> list_directory(const std::string& directory) override {
     if (is_cached_as_absent(directory)) return Error{kNotFound, "cached"};
+    if (directory == unreadable_directory) return Error{kUnavailable, "injected I/O error"};
     if (revalidates_on_listing)
       std::erase_if(absent_paths, [&](const path& entry) { return entry.parent_path() == directory; });
     return base_.list_directory(directory);
@@ -35,6 +36,7 @@ class CachingFileSystem final : public FileSystem {
   Result<DiskSpace> get_disk_space(const std::string& directory) override { return base_.get_disk_space(directory); }
 
   std::set<path> absent_paths;
+  path unreadable_directory;  // It can be opened, but not listed.
   bool revalidates_on_listing = true;  // As NFS does. FUSE only lets entries expire.
 
  private:
@@ -86,6 +88,17 @@ TEST_F(NegativeCacheTest, EntryThatOnlyExpiresIsUnavailableUntilThen) {
     EXPECT_THAT(reader_->list_objects(prefix), FailsWith(kUnavailable, "cached"));
   cache_.absent_paths.clear();
   for (const char* key : keys_) EXPECT_TRUE(reader_->read_object(key, 0, 1)) << key;
+}
+
+using UnreadableDirectoryTest = NegativeCacheTest;
+
+TEST_F(UnreadableDirectoryTest, ListingFailsInsteadOfOmittingItsObjects) {
+  cache_.absent_paths.clear();
+  cache_.unreadable_directory = directory_ / "c/d";
+  for (const char* start_after : {"", "c/d", "c/d/earlier"})
+    EXPECT_THAT(reader_->list_range("c/", start_after, 10), FailsWith(kUnavailable, "I/O error")) << start_after;
+  EXPECT_THAT(reader_->list_tree("c/"), FailsWith(kUnavailable, "I/O error"));
+  EXPECT_THAT(*reader_->list_subdirectories("c/"), testing::ElementsAre("d"));
 }
 
 }  // namespace
