@@ -25,6 +25,7 @@
 - [backup-mixes-two-clusters](backup-mixes-two-clusters.md): A backup that held two clusters passed `archive verify`
 - [backup-of-several-buckets](backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
+- [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost (open)
 - [backup-revives-abandoned-deletion](backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [bad-certificate-blocks-host-name](bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address failed every new client
 - [batch-refusals](batch-refusals.md): One event's refusal failed its whole batch

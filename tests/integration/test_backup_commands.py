@@ -390,3 +390,21 @@ def test_changed_list_of_buckets_is_refused(stopped_archive, minio):
     for other, verb in itertools.product(other_locations, ["create", "list", "delete"]):
         assert "list of buckets has changed" in other.run_command(verb, expected_status=None).record["message"]
     location.run_command("verify", name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subtree of the previous backup is reused unchecked")
+def test_backup_copies_a_pack_below_a_manifest_that_the_location_has_lost(start_cluster, tmp_path):
+    settings = SETTINGS | {"tiers.archive_after": "100ms", "tiers.permanent_pack_bytes": "1"}
+    cluster = start_cluster(settings=settings)
+    location = BackupLocation.in_directory(tmp_path / "backups", cluster.directory / "archive")
+    stored_packs = tmp_path / "backups/objects/packs"
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        while not (subtree_indexes := list(stored_packs.glob("*/*/*.index.*"))):
+            wait_until_archived(client, "c/story", append_events(client, "c/story"))
+            location.create_backup()
+    oldest_pack = min(subtree_indexes[0].parents[1].glob("*/*-00ff-*.pack.*"))
+    oldest_pack.unlink()
+
+    location.create_backup()
+
+    assert oldest_pack.exists()
