@@ -36,7 +36,7 @@ class CachingFileSystem final : public FileSystem {
   Result<DiskSpace> get_disk_space(const std::string& directory) override { return base_.get_disk_space(directory); }
 
   std::set<path> absent_paths;
-  path unreadable_directory;  // It can be opened, but not listed.
+  path unreadable_directory;           // It can be opened, but not listed.
   bool revalidates_on_listing = true;  // As NFS does. FUSE only lets entries expire.
 
  private:
