@@ -90,11 +90,20 @@ TEST_F(EtcdTest, ListingOutlivesTheCompactionOfItsFirstRevision) {
     });
     return revision;
   };
+  // The listing has its own event loop, so it advances by about one page for each write, however slow the disk is.
+  LinuxRuntime listing_runtime;
+  const auto listing_store =
+      *create_etcd_store(listing_runtime, listing_runtime.get_network(), {endpoints, "/test", tls_files});
+  const auto stop_timer = listing_runtime.create_timer();
   for (int attempt = 0; attempt < 50; ++attempt) {
     const Revision first_revision = write_and_compact();
     std::optional<Result<KeyListing>> listing;
-    store->list_keys("a/", [&](Result<KeyListing> result) { listing = std::move(result); });
-    while (!listing) write_and_compact();
+    listing_store->list_keys("a/", [&](Result<KeyListing> result) { listing = std::move(result); });
+    while (!listing) {
+      write_and_compact();
+      stop_timer->start(1ms, [&] { listing_runtime.stop(); });
+      listing_runtime.run();
+    }
     if (!*listing || (*listing)->revision.value <= first_revision.value + 2 * kRetainedRevisionCount) continue;
     const std::vector<KeyValue>& entries = (*listing)->entries;
     ASSERT_EQ(entries.size(), kKeyCount + 2);
