@@ -179,8 +179,17 @@ def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_an
     for backup in backups:
         *events, verdict = replay_archive(backup, "c", f"--end={end}", expected_status=0).records
         assert (events, verdict["verdict"]) == (expected_events, "complete"), backup.name
-    restore_archive(cluster, tmp_path / "before-packs")
-    assert cluster.replay_events("c", f"--end={end}", "--wait=60s") == expected_events
+
+    # The control has neither the replaced packs nor the replacing ones.
+    control = shutil.copytree(tmp_path / "before-packs", tmp_path / "control")
+    for path in list_packs(control) - packs:
+        (control / path).unlink()
+    refusal = replay_archive(control, "c", f"--end={end}", expected_status=1)
+    assert refusal.records[-1]["error"] == "DATA_LOSS"
+
+    for backup in (backups[0], tmp_path / "before-packs", backups[-1]):
+        restore_archive(cluster, backup)
+        assert cluster.replay_events("c", f"--end={end}", "--wait=60s") == expected_events, backup.name
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "metadata/etcd/gateway_client.h"
+#include "metadata/etcd/request_guard.h"
 #include "unit/etcd/etcd_fixture.h"
 
 namespace storylog {
@@ -156,6 +157,25 @@ TEST_F(EtcdTest, GuardedReadsTakeNoRevision) {
   EXPECT_EQ(get_key("key").value().value, "value");
   EXPECT_TRUE(wait_for_value<KeyLookups>([&](auto callback) { store->get_keys({"key"}, callback); }).at(0));
   EXPECT_EQ(list_keys("key").revision, revision);
+}
+
+TEST_F(EtcdTest, PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision) {
+  start_members(1);
+  const Revision revision = write_keys({{"cluster", "id"}});
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files, TlsPeer::kEtcd))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, {.endpoints = endpoints});
+  const etcd::MessageCodec codec("/test/");
+  etcd::RequestGuard guard(client, codec, {"cluster", "id", "marker", "rollback"});
+  const auto read_page = [&](Callback<json::object> callback) {
+    guard.send_page_request(codec.encode_list_request("", "", {}), std::move(callback));
+  };
+  wait_for_value<json::object>(read_page);
+  guard.observe_revision({revision.value + 1});
+  const Result<json::object> stale_page = wait_for_result<json::object>(read_page);
+  ASSERT_FALSE(stale_page);
+  EXPECT_THAT(stale_page.error().message, HasSubstr("answered from revision="));
+  write_keys({{"key", "value"}});
+  wait_for_value<json::object>(read_page);
 }
 
 TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {

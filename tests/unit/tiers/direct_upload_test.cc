@@ -98,13 +98,71 @@ TEST_F(DirectUpload, ARangeIsPublishedAfterItsGracePeriodOrOnceASecondMergerRetu
     append_events();
     ends.push_back(end_);
     simulator_.run_for(5s);
-    if (round < 13) continue;
-    ASSERT_GE(get_catalog_record().merged_through, ends[round - 13]);
+    if (round < 12) continue;
+    ASSERT_GE(get_catalog_record().merged_through, ends[round - 12]);
     ASSERT_LT(get_catalog_record().merged_through, ends[round - 10]);
   }
   absent_merger.process->resume();
   EXPECT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through >= end_; }, 10s));
   expect_all_events();
+}
+
+// The uploads have different phases relative to the GraceTimer's probes.
+TEST_F(DirectUpload, PublicationFollowsTheGracePeriodWithinOneProbeAndOnePoll) {
+  constexpr Duration kProbeInterval = 2500ms;
+  constexpr Duration kPollInterval = 200ms;
+  constexpr Duration kMaxRequestDuration = 100ms;  // Of the upload, its verification and the catalog write together.
+  scenario_.merger_count = 1;
+  options_.archive_grace = 1min;
+  start_cluster();
+  simulator_.run_for(90s);
+  std::vector<Timestamp> ends;
+  std::vector<Timestamp> upload_times;
+  for (int round = 0; round < 10; ++round) {
+    append_events();
+    wait_for_upload();
+    ends.push_back(end_);
+    upload_times.push_back(simulator_.get_time());
+    simulator_.run_for(2700ms);
+  }
+  for (size_t index = 0; index < ends.size(); ++index) {
+    ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through >= ends[index]; }, 2min));
+    const Duration delay = simulator_.get_time() - upload_times[index];
+    EXPECT_GE(delay, options_.archive_grace);
+    EXPECT_LE(delay, options_.archive_grace + kProbeInterval + kPollInterval + kMaxRequestDuration);
+  }
+}
+
+// The parameter is the downtime in milliseconds.
+struct MergerMachineReboot : DirectUpload, testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Downtimes, MergerMachineReboot, testing::Values(50, 10'000));
+
+// While only one merger has restarted, the two node records have different boot ids.
+TEST_P(MergerMachineReboot, PublishesNothingWithinTheGracePeriod) {
+  scenario_.merger_count = 2;
+  scenario_.machine_names = {{"merger-0", "a"}, {"merger-1", "a"}};
+  options_.archive_grace = 2min;
+  start_cluster();
+  simulator_.run_for(150s);
+  append_events();
+  wait_for_upload();
+  const auto is_published = [&] { return !get_catalog_record().extents.empty(); };
+  // Either merger may own the story, so each is the first to start once.
+  for (const Host* first_merger : list_mergers()) {
+    for (Host* merger : list_mergers()) {
+      merger->machine.cut_power();
+      ++merger->boot_count;
+      merger->restart_time = simulator_.get_time() + GetParam() * 1ms + (merger == first_merger ? 0s : 5s);
+    }
+    ASSERT_FALSE(simulator_.run_until(is_published, 25s));
+  }
+  // The last reboot, 25 s ago, has discarded the grace periods that were running.
+  ASSERT_FALSE(simulator_.run_until(is_published, options_.archive_grace - 25s));
+  EXPECT_EQ(count_merged_files(), 0);
+  wait_until_archived();
+  EXPECT_THAT(fetch_problems(), testing::IsEmpty());
+  expect_all_events(Tier::kArchive);
 }
 
 TEST_F(DirectUpload, LaterUploadsAreNotRepeatedWhileAnEarlierOneIsBuiltAgain) {

@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include <list>
@@ -7,6 +8,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/files/archive_objects.h"
 #include "merger/files/local_file_store.h"
+#include "metadata/keys.h"
 #include "schema/merger_peer_messages.h"
 #include "storage/segment/segment_file.h"
 #include "unit/tiers/tier_cluster.h"
@@ -91,6 +93,33 @@ TEST_P(RepairWithoutUploads, FinishesADrain) {
 }
 
 INSTANTIATE_TEST_SUITE_P(, RepairWithoutUploads, testing::Bool());
+
+TEST_F(Repair, AMergerAcceptsInterleavedTransfersOfOneFile) {
+  interleave_events();
+  const std::vector<Host*> holders = list_holders();
+  std::vector<Host*> mergers = list_mergers();
+  for (Host* holder : holders) std::erase(mergers, holder);
+  const Host& receiver = *mergers.at(0);
+  const NodeRecord node =
+      *deserialize_versioned<NodeRecord>(simulator_.get_metadata().get_key(make_node_key(receiver.get_name()))->value);
+  const SegmentFileId file = get_catalog_record().extents.at(0).file;
+  const std::string path = "/data/segments/" + format_segment_file_name(file);
+  const SharedBytes content(std::string(holders.at(0)->machine.get_disk().take_snapshot().files.at(path)));
+  const size_t first_part_bytes = content.size() / 2;
+  for (const bool is_last : {false, true}) {
+    for (const uint64_t transfer_id : {1, 2}) {
+      const WriteFilePartRequest request{file, is_last ? first_part_bytes : 0, is_last, node.incarnation, transfer_id};
+      const SharedBytes part = is_last ? content.substr(first_part_bytes) : content.substr(0, first_part_bytes);
+      const Result<EmptyReply> written = wait_for_result<EmptyReply>(
+          [&](auto callback) { session_->get_rpc_client().call(node.address, request, part, 10s, callback); });
+      ASSERT_TRUE(written) << written.error().message;
+    }
+  }
+  simulator_.run_for(10ms);
+  auto files = receiver.machine.get_disk().take_snapshot().files;
+  std::erase_if(files, [&](const auto& entry) { return !entry.first.starts_with(path); });
+  EXPECT_THAT(files, testing::ElementsAre(testing::Pair(path, content.view())));
+}
 
 // The merger keeps its id files until their new holder has copied them.
 TEST_F(Repair, DrainNeedsNoArchiveRead) {

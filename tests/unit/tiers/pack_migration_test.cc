@@ -105,6 +105,17 @@ class PackMigration : public ArchiveCluster {
     return list_mergers().front()->machine.get_disk().list_directory("/data/uploads").size();
   }
 
+  // Removes the merger that has the upload copies, and stops it if that succeeds.
+  bool remove_holder(Duration timeout) {
+    Host& holder = *list_mergers().front();
+    const Result<void> removed = wait_for_result<void>(
+        [&](auto callback) { change_node(*session_, {holder.get_name(), NodeChange::kRemove}, timeout, callback); });
+    if (!removed) return false;
+    holder.machine.kill_processes();
+    holder.restart_time = Timestamp::max();
+    return true;
+  }
+
   void lose_object(const Extent& extent) {
     for (const std::string& key : {make_archive_key(extent), make_summary_key(extent)})
       ASSERT_EQ(objects_.erase(key), 1);
@@ -223,6 +234,57 @@ TEST_F(PackMigration, AnUploadCopyIsTheSourceOfALostObject) {
   EXPECT_TRUE(simulator_.run_until([&] { return count_upload_copies() == 0; }, 5min));
   expect_complete_migration();
   wait_for_problems(testing::IsEmpty());
+}
+
+TEST_F(PackMigration, ALostObjectIsRetryableWhileTheHolderOfItsUploadCopyIsDown) {
+  options_.collect_interval = 20s;
+  options_.archive_grace = 10s;
+  add_upload_copy(segments_[6]);
+  lose_object(segments_[6]);
+  start_mergers();
+  Host& holder = *list_mergers().front();
+  holder.process->pause();
+  EXPECT_EQ(get_replay_error(), ErrorCode::kUnavailable);
+  // The holder's registration expires, and the others pack the remaining segments.
+  holder.machine.kill_processes();
+  holder.restart_time = Timestamp::max();
+  simulator_.run_for(5min);
+  EXPECT_EQ(get_replay_error(), ErrorCode::kUnavailable);
+  start_mergers();
+  expect_all_events();
+  EXPECT_TRUE(simulator_.run_until([&] { return count_upload_copies() == 0; }, 5min));
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, TheHolderOfTheLastCopyIsRemovedOnlyAfterTheCopyIsPacked) {
+  options_.archive_grace = 10s;
+  add_upload_copy(segments_[6]);
+  lose_object(segments_[6]);
+  store_.set_full(true);
+  start_mergers();
+  EXPECT_FALSE(remove_holder(50s));
+  EXPECT_EQ(count_upload_copies(), 1);
+  expect_all_events();
+
+  store_.set_full(false);
+  ASSERT_TRUE(simulator_.run_until([&] { return count_upload_copies() == 0; }, 5min));
+  ASSERT_TRUE(remove_holder(50s));
+  expect_all_events(Tier::kArchive);
+}
+
+TEST_F(PackMigration, AHolderIsRemovedOnlyAfterTheGracePeriodOfItsUploadCopy) {
+  options_.archive_after = 1min;  // The last segment is packed only at this age.
+  options_.collect_interval = 20s;
+  options_.archive_grace = 30s;
+  add_upload_copy(segments_.back());
+  start_mergers();
+  EXPECT_FALSE(remove_holder(20s));
+  ASSERT_EQ(count_upload_copies(), 1);
+  lose_object(segments_.back());
+  expect_all_events();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_upload_copies() == 0; }, 2min));
+  ASSERT_TRUE(remove_holder(20s));
+  expect_all_events(Tier::kArchive);
 }
 
 TEST_F(PackMigration, DeletingAStoryDeletesItsSharedObjects) {
