@@ -85,15 +85,15 @@ Most added tests were matched by their names. No change accepts lost data or a w
 | # | Where | What is now accepted | Test that would restore it |
 |---|---|---|---|
 | 1 | `ClosedLoopTest.SettlesAfterACampaignStartAndAfterAKeeperFailure` | 2.5% of delayed events instead of 2%, after one seed had 2.1%. The [measurements](zones.md#few-pairs) show that the old limit was within the spread, but no test as strict replaced it | Require a mean below 2% over 16 seeds, and keep 2.5% for each fixed seed |
-| 2 | `DirectUpload.ARangeIsPublishedAfterItsGracePeriodOrOnceASecondMergerReturns` | Publication after 65 s instead of 60 s, with the same grace period of 60 s. The journal gives no cause. The lower bound, which protects the data, is unchanged | Measure from the upload, and allow the grace period plus the owner's polling interval |
-| 3 | `MergerMachineReboot.StatusOmitsAnUnpublishedFile`, deleted after it had begun to fail | Its status message went with the upload copies. But it was also the only test that two mergers of one rebooted machine publish nothing early, while one record has the old boot id. The cause of the failure is not recorded. By reading, `LocalFileStore` refuses a write to an old incarnation, so no such copy is made | The same reboots in `DirectUpload`. Require no extent within a grace period, and then no problem and all events |
-| 4 | `UploadCopies.IsRetryableWhileTheHoldersAreDown`, `MergerHandsItsCopiesOverBeforeItIsRemoved` and `DrainingHolderKeepsItsCopyUntilTwoMergersHaveOne`, deleted | Copies that 0.4.0 has left are still used, and `archive-storage.md` promises `UNAVAILABLE` while their holders are down. Only `AnUploadCopyIsTheSourceOfALostObject` covers them | In `PackMigration`, lose the object, and then pause or remove the holders |
-| 5 | `UploadCopies.AcceptsInterleavedTransfersOfOneFile`, deleted | `transfer_id` still separates the parts of two transfers, and no test sends two | The same requests for a merged file |
-| 6 | `EtcdTest.ReadFailsIfItsReplyIsOlderThanARequiredRevision`, deleted; `SimulatedMetadata` has no stale reads | Reads pass through Raft, which `test_stale_etcd_reads.py` checks. No unit test requires the remaining refusal of an old page of a listing | A `FakeMember` that answers a page from an old revision |
+| 2 | `DirectUpload.ARangeIsPublishedAfterItsGracePeriodOrOnceASecondMergerReturns` | Publication after 65 s instead of 60 s, with the same grace period of 60 s. The journal gives no cause. The lower bound, which protects the data, is unchanged | Measure from the upload, and allow the grace period plus the owner's polling interval. **Restored.** The old limit passes with unchanged timing code, so no slowdown explains the change. In 16 variations of that scenario, publication followed the upload by 60.1 to 60.7 s. `PublicationFollowsTheGracePeriodWithinOneProbeAndOnePoll` varies the phase of the `GraceTimer`, measures up to 62.5 s, and allows 62.8 s |
+| 3 | `MergerMachineReboot.StatusOmitsAnUnpublishedFile`, deleted after it had begun to fail | Its status message went with the upload copies. But it was also the only test that two mergers of one rebooted machine publish nothing early, while one record has the old boot id. The cause of the failure is not recorded. By reading, `LocalFileStore` refuses a write to an old incarnation, so no such copy is made | The same reboots in `DirectUpload`. Require no extent within a grace period, and then no problem and all events. **Restored** as `MergerMachineReboot.PublishesNothingWithinTheGracePeriod`. The old test's failure was not reproduced |
+| 4 | `UploadCopies.IsRetryableWhileTheHoldersAreDown`, `MergerHandsItsCopiesOverBeforeItIsRemoved` and `DrainingHolderKeepsItsCopyUntilTwoMergersHaveOne`, deleted | Copies that 0.4.0 has left are still used, and `archive-storage.md` promises `UNAVAILABLE` while their holders are down. Only `AnUploadCopyIsTheSourceOfALostObject` covers them | In `PackMigration`, lose the object, and then pause or remove the holders. **Restored** in three tests. A draining holder hands no copy over, but stays until the object has outlasted its grace period or is packed. The last copy of a recent lost object is packed only at the age of `tiers.archive_after`, at most 10 minutes; 0.4.0 uploaded it again at once |
+| 5 | `UploadCopies.AcceptsInterleavedTransfersOfOneFile`, deleted | `transfer_id` still separates the parts of two transfers, and no test sends two | The same requests for a merged file. **Restored** as `AMergerAcceptsInterleavedTransfersOfOneFile` |
+| 6 | `EtcdTest.ReadFailsIfItsReplyIsOlderThanARequiredRevision`, deleted; `SimulatedMetadata` has no stale reads | Reads pass through Raft, which `test_stale_etcd_reads.py` checks. No unit test requires the remaining refusal of an old page of a listing | A `FakeMember` that answers a page from an old revision. **Restored** against a real member, as `PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision` |
 | 7 | `test_writers_follow_the_tick_of_a_keeper` sets `keeper.min_tick` | No real keeper has to raise its tick under load. `TickSelectorTest` has only a model of the costs | Saturate one keeper, and require that `storylog_keeper_tick_seconds` rises |
 | 8 | `check_checkpoint_counts` | Stricter than a2134a22, which had no check. But it skips stories with a retention, where extensions occur, and all seeds with a clock jump | Allow one extension for each claim and half of the retention |
-| 9 | `test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_any_two_steps` | It lost the control in which a wrong order fails, and restores one copy instead of three. No copy overlaps the conversion of `segments/` | Require that a copy fails if it lacks the replacing pack. Add the conversion as a second case |
-| 10 | `OutdatedCacheTest.ShortenedRetentionApplies` | It waits 6 s instead of 5 s. That is within the manual's 2 s, and it now also checks the coordinator's cutoff | None is needed, if the step to 6 s was only the timer's phase |
+| 9 | `test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_any_two_steps` | It lost the control in which a wrong order fails, and restores one copy instead of three. No copy overlaps the conversion of `segments/` | Require that a copy fails if it lacks the replacing pack. Add the conversion as a second case. **Partly restored:** it has the control and restores three copies, but no copy overlaps the conversion |
+| 10 | `OutdatedCacheTest.ShortenedRetentionApplies` | It waits 6 s instead of 5 s. That is within the manual's 2 s, and it now also checks the coordinator's cutoff | None is needed, if the step to 6 s was only the timer's phase. With 5 s it fails, but that is only 1 s after the retention, so it keeps the manual's limit |
 
 ### Required by a design
 

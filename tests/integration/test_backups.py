@@ -45,6 +45,10 @@ def list_packs(archive):
     return set(map(Path, glob.glob("packs/*/*/*.pack", root_dir=archive)))
 
 
+def parse_pack_rank(path):
+    return int(path.name.split("-")[2], 16)
+
+
 def start_backup(cluster, backup):
     copy_archive_entries(cluster.directory / "archive", backup, FIRST_DIRECTORIES)
 
@@ -182,8 +186,10 @@ def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_an
 
     # The control has neither the replaced packs nor the replacing ones.
     control = shutil.copytree(tmp_path / "before-packs", tmp_path / "control")
-    for path in list_packs(control) - packs:
-        (control / path).unlink()
+    replaced_pack = min(packs - list_packs(control))
+    for path in list_packs(control):
+        if path.parts[1] == replaced_pack.parts[1] and parse_pack_rank(path) > parse_pack_rank(replaced_pack):
+            (control / path).unlink()
     refusal = replay_archive(control, "c", f"--end={end}", expected_status=1)
     assert refusal.records[-1]["error"] == "DATA_LOSS"
 

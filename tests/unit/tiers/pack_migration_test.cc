@@ -108,8 +108,9 @@ class PackMigration : public ArchiveCluster {
   // Removes the merger that has the upload copies, and stops it if that succeeds.
   bool remove_holder(Duration timeout) {
     Host& holder = *list_mergers().front();
-    const Result<void> removed = wait_for_result<void>(
-        [&](auto callback) { change_node(*session_, {holder.get_name(), NodeChange::kRemove}, timeout, callback); });
+    const Result<void> removed = wait_for_result<void>([&](auto callback) {
+      change_node(*session_, {holder.get_name(), NodeChange::kRemove}, timeout, callback);
+    });
     if (!removed) return false;
     holder.machine.kill_processes();
     holder.restart_time = Timestamp::max();
