@@ -52,3 +52,13 @@ On real processes, `bench/run_degraded_nodes.py` ran 5,000 events/s on a 32-core
 
 A writer whose recent latency was high looked for a new leader only at every 60 ms, which may explain the third row, and now does so every 20 ms.
 Without a fault, three such clusters started no epoch in two minutes, while the load average rose to 400 and stories froze for up to 196 ms.
+
+## Timeouts that were no failovers
+
+`storylog bench --shape bulk --stories 1 --rate 20000` had many `UNAVAILABLE` appends on a busy machine. All of its 100 readers then follow the one story, on the
+writers' event loops, which asks the bench process for 2 million events/s. One run of 15 s each, with the bench and the cluster on three cores at a load average near 100:
+
+| Readers | New epochs | `UNAVAILABLE` appends | Acknowledgement p99 |
+|---|---|---|---|
+| 100 | 0 | 70,027, beginning when the latency reached the timeout of 10 s | 10.4 s |
+| 1 | 0 | 0 | 62 ms |

@@ -231,6 +231,7 @@
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
 - [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
+- [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [slow-uplink-resends-events](slow-uplink-resends-events.md): A slow or long link made a writer resend its events until they timed out
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed

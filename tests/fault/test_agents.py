@@ -54,3 +54,13 @@ FOLLOW = {"call": "follow", "error": None, "start_time": 0, "kinds": [], "keys":
 )
 def test_checks_detect_violation(expected_name, records, events):
     assert [name for name, _ in find_violations(records, events)] == [expected_name]
+
+
+@pytest.mark.parametrize(("field", "violation_name"), [("payload", "claim_payload"), ("result", "one_result")])
+@pytest.mark.parametrize(
+    ("value", "complete", "is_valid"), [(None, False, True), (None, True, False), ("b", False, False)]
+)
+def test_only_an_incomplete_status_may_lack_its_bytes(field, violation_name, value, complete, is_valid):
+    finish = make_call("finish", "a", 1, 10)
+    finish["status"] |= {field: value, "complete": complete}
+    assert [name for name, _ in find_violations([WIN, finish], [])] == ([] if is_valid else [violation_name])

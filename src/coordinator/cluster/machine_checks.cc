@@ -24,6 +24,12 @@ bool share_one_machine(const NodeList& nodes) {
          });
 }
 
+bool share_one_zone(const NodeList& nodes) {
+  return nodes.size() > 1 && std::ranges::all_of(nodes, [&](const NodeView* node) {
+           return node->status.node.zone == nodes.front()->status.node.zone;
+         });
+}
+
 bool lack_second_copy_location(const NodeList& nodes) {
   return share_one_machine(nodes) &&
          std::ranges::none_of(nodes, [](const NodeView* node) { return node->merger_status.has_archive; });
@@ -80,6 +86,13 @@ Result<void> validate_remaining_machines(const ClusterView& view, const NodeReco
   std::erase_if(nodes, [&](const NodeView* other) {
     return other->status.node.name == node.name || other->status.state != NodeState::kActive;
   });
+  if (node.role == NodeRole::kKeeper && select_failure_domain(view.list_node_records()) == FailureDomain::kZone &&
+      share_one_zone(nodes)) {
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "draining node {:?} would leave all live and active keepers in zone {:?}; two copies need two zones", node.name,
+        nodes.front()->status.node.zone);
+  }
   if (node.role == NodeRole::kCoordinator || !lack_second_copy_location(nodes)) return {};
   return make_error(
       ErrorCode::kInvalidArgument,

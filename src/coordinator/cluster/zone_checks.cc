@@ -42,13 +42,16 @@ bool check_etcd(const NodeRecordList& nodes, const CoordinatorOptions& options, 
   return true;
 }
 
-// Returns whether a node with `role` remains after the loss of any zone, or the cluster has none.
-bool check_role(const NodeRecordList& nodes, NodeRole role, std::vector<std::string>& problems) {
+// Returns whether an active node with `role` remains after the loss of any zone, or the cluster has none.
+bool check_role(const ClusterView& view, NodeRole role, std::vector<std::string>& problems) {
+  NodeRecordList nodes;
+  for (const auto& [name, node] : view.nodes) {
+    if (node.status.node.role == role && node.status.state == NodeState::kActive) nodes.push_back(&node.status.node);
+  }
   if (count_zones(nodes, role) != 1) return true;
-  const auto has_role = [role](const NodeRecord* node) { return node->role == role; };
-  if (std::ranges::count_if(nodes, has_role) > 1) {
-    problems.push_back(fmt::format("all {}s are in zone {:?}; start one in another zone", get_role_name(role),
-                                   (*std::ranges::find_if(nodes, has_role))->zone));
+  if (nodes.size() > 1) {
+    problems.push_back(fmt::format("all active {}s are in zone {:?}; start one in another zone", get_role_name(role),
+                                   nodes.front()->zone));
   }
   return false;
 }
@@ -87,8 +90,8 @@ ZoneAssessment assess_zones(const ClusterView& view, const CoordinatorOptions& o
   }
   ZoneAssessment assessment;
   check_partitions(view, assessment.problems);
-  const bool keeps_merger = check_role(nodes, NodeRole::kMerger, assessment.problems);
-  const bool keeps_coordinator = check_role(nodes, NodeRole::kCoordinator, assessment.problems);
+  const bool keeps_merger = check_role(view, NodeRole::kMerger, assessment.problems);
+  const bool keeps_coordinator = check_role(view, NodeRole::kCoordinator, assessment.problems);
   const bool keeps_etcd = check_etcd(nodes, options, etcd_member_count, assessment.problems);
   assessment.tolerates_zone_loss = assessment.problems.empty() && keeps_merger && keeps_coordinator && keeps_etcd;
   return assessment;

@@ -18,14 +18,19 @@ def list_owned_statuses(records):
     return [record["status"] for record in records if not record["error"] and record["status"]["owner"]]
 
 
+def has_expected_bytes(status, field):
+    """Each call stores its owner's name. A status may lack `field` only if it is marked as incomplete."""
+    return status[field] == status["owner"] or (status[field] is None and not status["complete"])
+
+
 def check_owners(records):
     winners, finishers = list_possible_callers(records, "claim"), list_possible_callers(records, "finish")
     for status in list_owned_statuses(records):
         if status["owner"] not in winners:
             yield "refused_means_absent", status
-        if status["payload"] != status["owner"] and records[0]["story"] != EXPIRING_STORY:
+        if not has_expected_bytes(status, "payload") and records[0]["story"] != EXPIRING_STORY:
             yield "claim_payload", status
-        if status["state"] == "finished" and (status["owner"] not in finishers or status["result"] != status["owner"]):
+        if status["state"] == "finished" and (status["owner"] not in finishers or not has_expected_bytes(status, "result")):
             yield "one_result", status
 
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/cluster/machine_checks.h"
 #include "unit/coordinator/cluster_view_builder.h"
 
 namespace storylog {
@@ -19,9 +20,11 @@ class ZoneChecksTest : public testing::Test, public ClusterViewBuilder {
     apply_all_plans();
   }
 
-  void add_node(NodeRole role, const std::string& zone) {
+  NodeStatus& add_node(NodeRole role, const std::string& zone) {
     const std::string name = fmt::format("node-{}", get_view().nodes.size());
-    get_view().nodes[name].status.node = {.name = name, .address = name + ":1", .role = role, .zone = zone};
+    NodeStatus& status = get_view().nodes[name].status;
+    status.node = {.name = name, .address = name + ":1", .role = role, .zone = zone};
+    return status;
   }
 
   ZoneAssessment assess_cluster() { return assess_zones(get_view(), options_, etcd_member_count_); }
@@ -67,10 +70,36 @@ TEST_F(ZoneChecksTest, ReportsARoleInOneZone) {
     add_node(role, "a");
     expect_no_problem(false);
     add_node(role, "a");
-    expect_problem(fmt::format("all {}s are in zone \"a\"", get_role_name(role)));
+    expect_problem(fmt::format("all active {}s are in zone \"a\"", get_role_name(role)));
     add_node(role, "b");
     expect_no_problem(true);
   }
+}
+
+TEST_F(ZoneChecksTest, IgnoresDrainedNodesOfARole) {
+  start_zones("abc");
+  for (const NodeRole role : {NodeRole::kMerger, NodeRole::kCoordinator}) {
+    add_node(role, "a");
+    add_node(role, "a");
+    NodeStatus& remote_node = add_node(role, "b");
+    remote_node.state = NodeState::kDraining;
+    expect_problem(fmt::format("all active {}s are in zone \"a\"", get_role_name(role)));
+    remote_node.state = NodeState::kActive;
+    expect_no_problem(true);
+  }
+}
+
+TEST_F(ZoneChecksTest, RefusesADrainThatLeavesTheKeepersInOneZone) {
+  start_zones("abca");
+  const NodeRecord& keeper = get_view().find_node("keeper-1")->status.node;
+  EXPECT_TRUE(validate_remaining_machines(get_view(), keeper));
+  get_view().nodes.at("keeper-2").status.state = NodeState::kDraining;
+  const Result<void> refusal = validate_remaining_machines(get_view(), keeper);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("all live and active keepers in zone \"a\""));
+  // With two registered zones, the failure domain is the machine.
+  get_view().nodes.erase("keeper-2");
+  EXPECT_TRUE(validate_remaining_machines(get_view(), keeper));
 }
 
 TEST_F(ZoneChecksTest, ReportsAZoneWithHalfOfEtcd) {
