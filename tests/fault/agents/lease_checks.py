@@ -30,7 +30,9 @@ def check_owners(records):
             yield "refused_means_absent", status
         if not has_expected_bytes(status, "payload") and records[0]["story"] != EXPIRING_STORY:
             yield "claim_payload", status
-        if status["state"] == "finished" and (status["owner"] not in finishers or not has_expected_bytes(status, "result")):
+        if status["state"] == "finished" and (
+            status["owner"] not in finishers or not has_expected_bytes(status, "result")
+        ):
             yield "one_result", status
 
 
