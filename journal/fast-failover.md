@@ -62,3 +62,16 @@ writers' event loops, which asks the bench process for 2 million events/s. One r
 |---|---|---|---|
 | 100 | 0 | 70,027, beginning when the latency reached the timeout of 10 s | 10.4 s |
 | 1 | 0 | 0 | 62 ms |
+
+On an idle 32-core machine, the same script ran with `--rate=50000 --writers=1000 --stories=150 --readers=150 --threads=4`, alternating with e52b9f89. Two clusters
+ran at once and shared a disk. Each cell has all runs' longest time-to-final in ms, sorted. No run had an error or a wrong answer.
+
+| Fault of a leader | Goal | e52b9f89 | 85de872f | Its busy stories' longest freeze |
+|---|---|---|---|---|
+| Killed | 100 | 240, 243, 259, 262, 265, 340 | 82, 97, 105, 262, 458, 865 | 52, 61, 75, 165, 305, 262 |
+| Paused | 150 | 255, 265, 721 | 147, 154, 439 | 126, 104, 199 |
+| Cut off from all keepers and etcd | 150 | 255, 270, 395 | 214, 286, 409 | 119, 190, 229 |
+
+**The goal is met in only three of twelve runs,** and the worst runs after a kill are worse than before. They are not diagnosed. There was no run without a fault,
+so a stall of the shared disk cannot be told from a slow failover. After a cut, two runs started three epochs where e52b9f89 always started one; the other two
+may be the old leader's return after the run, as in the other rows, or needless failovers. Next: one cluster at a time, a control without a fault, and the duration of each step in the log.
