@@ -299,3 +299,4 @@
 - [run-cannot-end-stopped-command](run-cannot-end-stopped-command.md): A signal to `storylog run` does not end a stopped command
 - [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refused events that it had never sent
 - [stale-take-revokes-pool-member](stale-take-revokes-pool-member.md): A stale take revokes an expired member of its pool
+- [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored

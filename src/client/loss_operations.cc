@@ -50,9 +50,9 @@ void wait_until_reopened(Session& session, const ReopenPartitionRequest& request
     if (!reply) return callback(reply.error());
     if (reply->is_open || !reply->blocking_partitions.empty()) return callback(reply->blocking_partitions);
     if (session.get_time_until(deadline) < 2 * kReopenPollInterval) {
-      return callback(make_error(ErrorCode::kUnavailable,
-                                 "partition {} is still reopening; `storylog status` names what it waits for",
-                                 partition));
+      return callback(make_error(
+          ErrorCode::kUnavailable,
+          "partition {} or another one is still reopening; `storylog status` names what it waits for", partition));
     }
     session.schedule_task(kReopenPollInterval, [&session, partition, deadline, callback] {
       wait_until_reopened(session, {.partition = partition, .is_poll = true}, deadline, callback);

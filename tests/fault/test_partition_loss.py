@@ -61,6 +61,7 @@ def reopen_partitions(cluster):
     assert cluster.run_client_command("replay", CLAIM_STORY, expected_status=1).records[-1]["error"] == "DATA_LOSS"
     for command in commands:
         cluster.run_client_command(*shlex.split(command))
+    assert "being restored" not in str(cluster.run_client_command("status", expected_status=None).records)
 
 
 def wipe_and_reopen(cluster, names):

@@ -21,5 +21,10 @@ def test_replays_recent_range_of_chronicle_without_mergers_or_coordinators(run_u
 
 
 def test_serves_beside_stalled_http_reads_and_idle_connections(run_under_load):
-    with run_under_load() as (cluster, load), keep_http_reads_stalled(cluster), keep_connections_idle(cluster):
+    # On a loaded machine, the default http.idle_timeout would close the stalled reads and the idle connections.
+    with (
+        run_under_load(settings={"http.idle_timeout": "1d"}) as (cluster, load),
+        keep_http_reads_stalled(cluster),
+        keep_connections_idle(cluster),
+    ):
         load.wait_for_progress()

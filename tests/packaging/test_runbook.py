@@ -147,7 +147,9 @@ def test_reopened_partitions_take_appends_and_claims(site):
 
 
 def list_finished_claims(site):
-    return [claim for claim in run_client(site, f"claims list {AGENT_STORY}") if claim.get("state") == "finished"]
+    claims = run_client(site, f"claims list {AGENT_STORY} --timeout 60s")
+    assert not [claim for claim in claims if "error" in claim]
+    return [claim for claim in claims if claim.get("state") == "finished"]
 
 
 def test_agent_finishes_its_campaign_after_a_restore(site):

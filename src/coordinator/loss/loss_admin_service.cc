@@ -61,6 +61,17 @@ std::vector<uint64_t> list_blocking_partitions(const ClusterView& view, Partitio
   return partitions;
 }
 
+// Repairs finish one partition at a time, and the last reopening must return only once all of them take appends.
+ReopenPartitionReply make_poll_reply(const ClusterView& view, const PartitionRecord& partition) {
+  std::vector<uint64_t> blocking_partitions = list_blocking_partitions(view, partition.id);
+  if (!has_working_epoch(view, partition) || partition.unrepaired_epoch)
+    return {.blocking_partitions = std::move(blocking_partitions)};
+  const auto is_reopening = [](const auto& entry) {
+    return entry.second.unrepaired_epoch || is_loss_accepted(entry.second);
+  };
+  return {.is_open = !blocking_partitions.empty() || std::ranges::none_of(view.partitions, is_reopening)};
+}
+
 }  // namespace
 
 void add_operator_actions(const ClusterView& view, ClusterStatus& status) {
@@ -105,12 +116,9 @@ void LossAdminService::reopen_partition(const ReopenPartitionRequest& request,
   if (entry == view.partitions.end())
     return responder.send_error(make_error(ErrorCode::kNotFound, "partition {} does not exist", request.partition));
   const PartitionRecord& partition = entry->second;
-  const bool is_working = has_working_epoch(view, partition);
-  if (request.is_poll && is_working && !partition.unrepaired_epoch) return responder.send_reply({.is_open = true});
-  if (request.is_poll)
-    return responder.send_reply({.blocking_partitions = list_blocking_partitions(view, partition.id)});
+  if (request.is_poll) return responder.send_reply(make_poll_reply(view, partition));
   // The permission lasts for the whole epoch, so it is not given in advance.
-  if (partition.epochs.empty() || is_working) {
+  if (partition.epochs.empty() || has_working_epoch(view, partition)) {
     if (partition.unrepaired_epoch) return responder.send_reply({});
     return responder.send_error(
         make_error(ErrorCode::kInvalidArgument, "partition {} is open, and reports no lost data", request.partition));

@@ -109,6 +109,20 @@ TEST_F(SessionTest, LeaderCallFollowsAFailoverFromAPausedLeader) {
   simulator.run_for(10s);
 }
 
+TEST_F(SessionTest, LeaderCallRetriesRelayedRejectionsUntilItsTimeout) {
+  simulator.get_network().cut_link("client", "keeper-0");
+  reject_request = [](const AppendRequest&) { return Rejection{RejectionReason::kWrongKeeper, "does not lead"}; };
+  std::optional<Result<AppendReply>> reply;
+  session.call_leader(PartitionId{1}, AppendRequest{}, 10s, store_result(reply));
+  simulator.run_for(9s);
+  requests.clear();
+  simulator.run_for(990ms);
+  EXPECT_FALSE(reply);
+  EXPECT_FALSE(requests.empty());
+  simulator.run_for(20ms);
+  EXPECT_EQ(reply.value().error().code, ErrorCode::kUnavailable);
+}
+
 TEST_F(SessionTest, LeaderCallTimesOutAsUnavailable) {
   keepers[0]->pause();
   session.call_leader(PartitionId{1}, ResolveNowRequest{}, 2s, store_result(leader_reply));

@@ -100,5 +100,20 @@ TEST_F(StaleReadTest, NewPartitionIsNeverReportedAsMissing) {
   EXPECT_THAT(call_stale_coordinator(ReopenPartitionRequest{{1000}}), FailsWith(ErrorCode::kNotFound));
 }
 
+TEST_F(StaleReadTest, ReopeningWaitsForTheRepairOfAnotherPartition) {
+  const auto is_open = [this] {
+    const auto reply = call_stale_coordinator(ReopenPartitionRequest{.partition = {1}, .is_poll = true});
+    EXPECT_THAT(reply, Succeeds());
+    return reply && reply->is_open;
+  };
+  EXPECT_TRUE(is_open());
+  PartitionRecord partition{.id = {999}, .unrepaired_epoch = {1}};
+  simulator_.get_metadata().put_key(make_partition_key(partition.id), serialize_versioned(partition));
+  EXPECT_FALSE(is_open());
+  partition.unrepaired_epoch = {};
+  simulator_.get_metadata().put_key(make_partition_key(partition.id), serialize_versioned(partition));
+  EXPECT_TRUE(is_open());
+}
+
 }  // namespace
 }  // namespace storylog
