@@ -304,3 +304,4 @@
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story (open)
 - [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refused events that it had never sent
 - [stale-take-revokes-pool-member](stale-take-revokes-pool-member.md): A stale take revokes an expired member of its pool
+- [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored
