@@ -287,7 +287,7 @@
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
 - [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Remaining cases of the redesigns, found by reading the code
 - [fenced-writer-keeps-refusal](fenced-writer-keeps-refusal.md): A fenced writer keeps a refusal whose cause has ended
-- [future-id-stored-twice-after-reopening](future-id-stored-twice-after-reopening.md): A generated id from a clock that is ahead is stored twice after a reopening (open)
+- [future-id-stored-twice-after-reopening](future-id-stored-twice-after-reopening.md): A generated id from a clock that is ahead is stored twice after a reopening
 - [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md): A generated id from a clock that was ahead was stored again
 - [keep-alive-misses-shorter-lease](keep-alive-misses-shorter-lease.md): `keep_alive` misses a shorter lease
 - [lease-runs-without-coordinators](lease-runs-without-coordinators.md): A lease runs for up to 3 s while all coordinators are down

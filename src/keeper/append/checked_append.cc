@@ -35,6 +35,15 @@ Timestamp resolve_retry_horizon(Timestamp horizon, const ShardRecord& record, co
   return event.timestamp == kUnstamped ? id_horizon : std::min(id_horizon, event.timestamp);
 }
 
+// Returns whether an earlier attempt or call may have stored an event of `request` below `record.lost_through`. Only
+// the lost log had the `highest_future_id_time` of those events, so the time of a generated id excludes none of them.
+bool may_precede_loss(const AppendRequest& request, const ShardRecord& record) {
+  if (std::max(request.ids_absent_through, Timestamp()) >= record.lost_through) return false;
+  return request.id_horizon < record.lost_through ||
+         std::ranges::any_of(request.retry_horizons,
+                             [&](const auto& entry) { return entry.second < record.lost_through; });
+}
+
 }  // namespace
 
 Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
@@ -68,8 +77,10 @@ Result<void> CheckedAppend::validate_events(const StoredShard& shard) {
 
 IdStep CheckedAppend::start_id_check(const StoredShard& shard) {
   id_check_failure_.reset();
-  return id_check_.start_check(
-      shard, {expired_through_.value_or(Timestamp()), call_.request.ids_absent_through, shard.record.shard.id});
+  return id_check_.start_check(shard, {.expired_through = expired_through_.value_or(Timestamp()),
+                                       .absent_through = call_.request.ids_absent_through,
+                                       .storing_shard = shard.record.shard.id,
+                                       .may_precede_loss = may_precede_loss(call_.request, shard.record)});
 }
 
 bool CheckedAppend::has_known_original() const {
@@ -123,9 +134,11 @@ Result<void> CheckedAppend::validate_id_horizon(const StoredShard& shard, Timest
   const Timestamp horizon = call_.request.id_horizon;
   if (horizon > closed_through)
     return make_error(ErrorCode::kUnavailable, "id_horizon={} is above closed_through={}", horizon, closed_through);
+  const bool is_before_loss = may_precede_loss(call_.request, shard.record);
   const auto may_have_expired = [&](size_t index) {
     const IdRecord* original = find_original(shard, index);
-    if (original == nullptr) return !is_newer_than_published_ids(shard, id_check_.get_ids()[index].id_time);
+    if (original == nullptr)
+      return is_before_loss || !is_newer_than_published_ids(shard, id_check_.get_ids()[index].id_time);
     return original->content_checksum != compute_content_checksum(events_[index]);
   };
   if (horizon >= expired_through ||
@@ -168,8 +181,9 @@ EventRefusals CheckedAppend::list_initial_refusals(const StoredShard& shard, boo
 bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition_clock, EventRefusals& refusals) const {
   const ShardRecord& record = shard.record;
   const auto is_new = [&](size_t index) { return is_new_event(shard, index); };
+  const bool is_before_loss = may_precede_loss(call_.request, record);
   const auto may_be_lost = [&](size_t index) {
-    return id_check_.get_ids()[index].id_time - kMaxIdLead < record.lost_through && is_new(index);
+    return (is_before_loss || id_check_.get_ids()[index].id_time - kMaxIdLead < record.lost_through) && is_new(index);
   };
   bool is_deferring = false;
   if (id_check_.may_miss_lost_events(shard)) {

@@ -43,7 +43,7 @@ IdStep IdCheck::start_check(const StoredShard& shard, const IdCheckOptions& opti
     if (is_repeated) id = {id.fingerprint, id.id_time, id.is_generated};
     if (!read_table(shard, id)) continue;
     id.matches_filter = may_be_published && !needs_registration(shard, id) &&
-                        !is_newer_than_published_ids(shard, id.id_time) &&
+                        (options.may_precede_loss || !is_newer_than_published_ids(shard, id.id_time)) &&
                         published_ids.may_contain(id.fingerprint, id.id_time, expired_through_);
     id.step = std::max(id.step, select_step(shard, id));
     step = std::max(step, id.step);

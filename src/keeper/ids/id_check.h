@@ -32,7 +32,8 @@ struct IdCheckOptions {
   Timestamp expired_through;  // Events below it are ignored.
   Timestamp absent_through;   // No id has an event below it.
   ShardId storing_shard;
-  Timestamp storing_trim_point;  // If that is another shard.
+  Timestamp storing_trim_point;   // If that is another shard.
+  bool may_precede_loss = false;  // An original may lie below the shard's `lost_through`, so its id may have any time.
 };
 
 // The ids that are registered for one other shard.
@@ -115,7 +116,8 @@ class IdCheck {
 };
 
 // Returns whether a generated id is too new for any event below the trim point. This needs no filter, so such
-// appends do not depend on the mergers after a handoff or a restart.
+// appends do not depend on the mergers after a handoff or a restart. The result does not apply to events below
+// `lost_through`, because `highest_future_id_time` may have been lost with the log.
 inline bool is_newer_than_published_ids(const StoredShard& shard, Timestamp id_time) {
   return id_time > shard.record.highest_future_id_time && id_time - kMaxIdLead >= shard.ids->get_trim_point();
 }

@@ -136,7 +136,7 @@ TEST_F(LostIdOwner, IntactShardsSurviveTheLossOfAnUploadWithLostEventsAndOfItsOn
   EXPECT_TRUE(std::ranges::includes(retries, surviving_events));
 }
 
-TEST_F(LostIdOwner, KnownIssueFindsAPublishedGeneratedIdFromAClockThatIsAhead) {
+TEST_F(LostIdOwner, FindsAPublishedGeneratedIdFromAClockThatIsAhead) {
   scenario_.keeper_count = 8;
   start_cluster();
   const auto append_id = [&](const std::string& operation_id) {
@@ -146,7 +146,7 @@ TEST_F(LostIdOwner, KnownIssueFindsAPublishedGeneratedIdFromAClockThatIsAhead) {
     return result.value();
   };
   const std::string current_id = format_generated_id({session_->estimate_cluster_time(), WriterId{1}});
-  const std::string future_id = format_generated_id({session_->estimate_cluster_time() + 10min, WriterId{1}});
+  const std::string future_id = format_generated_id({session_->estimate_cluster_time() + 24h, WriterId{1}});
   ASSERT_TRUE(append_id(current_id));
   ASSERT_TRUE(append_id(future_id));
   append_events();
@@ -157,7 +157,13 @@ TEST_F(LostIdOwner, KnownIssueFindsAPublishedGeneratedIdFromAClockThatIsAhead) {
   const AppendResult future_retry = append_id(future_id);
   ASSERT_TRUE(current_retry && future_retry);
   EXPECT_TRUE(current_retry->duplicate);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(future_retry->duplicate), "future_retry");
+  EXPECT_TRUE(future_retry->duplicate);
+
+  // The request's id_horizon is now above lost_through, so only the retry horizon requires the lookup.
+  simulator_.run_for(kDefaultIdLookback + 1min);
+  const AppendResult late_retry = append_id(future_id);
+  ASSERT_TRUE(late_retry);
+  EXPECT_TRUE(late_retry->duplicate);
 }
 
 }  // namespace
