@@ -25,6 +25,7 @@
 - [backup-mixes-two-clusters](backup-mixes-two-clusters.md): A backup that held two clusters passed `archive verify`
 - [backup-of-several-buckets](backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
+- [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost (open)
 - [backup-revives-abandoned-deletion](backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [bad-certificate-blocks-host-name](bad-certificate-blocks-host-name.md): A bad certificate at a host name's first address failed every new client
 - [batch-refusals](batch-refusals.md): One event's refusal failed its whole batch
@@ -231,6 +232,7 @@
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
 - [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover (open)
+- [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [slow-uplink-resends-events](slow-uplink-resends-events.md): A slow or long link made a writer resend its events until they timed out
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed
@@ -269,6 +271,7 @@
 - [two-nearly-full-keepers](two-nearly-full-keepers.md): Two nearly full keepers both left
 - [undetected-mixed-histories](undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend
 - [unknown-range-future-events](unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
+- [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreadable-metadata-object](unreadable-metadata-object.md): One torn metadata object in S3 blocked the recovery of etcd
 - [unreadable-segment-object](unreadable-segment-object.md): One corrupted segment object in S3 blocked the recovery of etcd
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync

@@ -45,6 +45,10 @@ def list_packs(archive):
     return set(map(Path, glob.glob("packs/*/*/*.pack", root_dir=archive)))
 
 
+def parse_pack_rank(path):
+    return int(path.name.split("-")[2], 16)
+
+
 def start_backup(cluster, backup):
     copy_archive_entries(cluster.directory / "archive", backup, FIRST_DIRECTORIES)
 
@@ -179,8 +183,19 @@ def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_an
     for backup in backups:
         *events, verdict = replay_archive(backup, "c", f"--end={end}", expected_status=0).records
         assert (events, verdict["verdict"]) == (expected_events, "complete"), backup.name
-    restore_archive(cluster, tmp_path / "before-packs")
-    assert cluster.replay_events("c", f"--end={end}", "--wait=60s") == expected_events
+
+    # The control has neither the replaced packs nor the replacing ones.
+    control = shutil.copytree(tmp_path / "before-packs", tmp_path / "control")
+    replaced_pack = min(packs - list_packs(control))
+    for path in list_packs(control):
+        if path.parts[1] == replaced_pack.parts[1] and parse_pack_rank(path) > parse_pack_rank(replaced_pack):
+            (control / path).unlink()
+    refusal = replay_archive(control, "c", f"--end={end}", expected_status=1)
+    assert refusal.records[-1]["error"] == "DATA_LOSS"
+
+    for backup in (backups[0], tmp_path / "before-packs", backups[-1]):
+        restore_archive(cluster, backup)
+        assert cluster.replay_events("c", f"--end={end}", "--wait=60s") == expected_events, backup.name
 
 
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])

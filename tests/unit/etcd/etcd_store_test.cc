@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "metadata/etcd/gateway_client.h"
+#include "metadata/etcd/request_guard.h"
 #include "unit/etcd/etcd_fixture.h"
 
 namespace storylog {
@@ -90,11 +91,20 @@ TEST_F(EtcdTest, ListingOutlivesTheCompactionOfItsFirstRevision) {
     });
     return revision;
   };
+  // The listing has its own event loop, so it advances by about one page for each write, however slow the disk is.
+  LinuxRuntime listing_runtime;
+  const auto listing_store =
+      *create_etcd_store(listing_runtime, listing_runtime.get_network(), {endpoints, "/test", tls_files});
+  const auto stop_timer = listing_runtime.create_timer();
   for (int attempt = 0; attempt < 50; ++attempt) {
     const Revision first_revision = write_and_compact();
     std::optional<Result<KeyListing>> listing;
-    store->list_keys("a/", [&](Result<KeyListing> result) { listing = std::move(result); });
-    while (!listing) write_and_compact();
+    listing_store->list_keys("a/", [&](Result<KeyListing> result) { listing = std::move(result); });
+    while (!listing) {
+      write_and_compact();
+      stop_timer->start(1ms, [&] { listing_runtime.stop(); });
+      listing_runtime.run();
+    }
     if (!*listing || (*listing)->revision.value <= first_revision.value + 2 * kRetainedRevisionCount) continue;
     const std::vector<KeyValue>& entries = (*listing)->entries;
     ASSERT_EQ(entries.size(), kKeyCount + 2);
@@ -156,6 +166,25 @@ TEST_F(EtcdTest, GuardedReadsTakeNoRevision) {
   EXPECT_EQ(get_key("key").value().value, "value");
   EXPECT_TRUE(wait_for_value<KeyLookups>([&](auto callback) { store->get_keys({"key"}, callback); }).at(0));
   EXPECT_EQ(list_keys("key").revision, revision);
+}
+
+TEST_F(EtcdTest, PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision) {
+  start_members(1);
+  const Revision revision = write_keys({{"cluster", "id"}});
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files, TlsPeer::kEtcd))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, {.endpoints = endpoints});
+  const etcd::MessageCodec codec("/test/");
+  etcd::RequestGuard guard(client, codec, {"cluster", "id", "marker", "rollback"});
+  const auto read_page = [&](Callback<json::object> callback) {
+    guard.send_page_request(codec.encode_list_request("", "", {}), std::move(callback));
+  };
+  wait_for_value<json::object>(read_page);
+  guard.observe_revision({revision.value + 1});
+  const Result<json::object> stale_page = wait_for_result<json::object>(read_page);
+  ASSERT_FALSE(stale_page);
+  EXPECT_THAT(stale_page.error().message, HasSubstr("answered from revision="));
+  write_keys({{"key", "value"}});
+  wait_for_value<json::object>(read_page);
 }
 
 TEST_F(EtcdTest, SuspendedMemberFailsRequestsAndWatches) {
