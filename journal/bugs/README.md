@@ -126,6 +126,7 @@
 - [isolated-etcd-member-behind-host-name](isolated-etcd-member-behind-host-name.md): With one host name for all etcd members, nodes stayed with an isolated member
 - [json-stream-not-streamed](json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [keeper-cannot-reach-own-address](keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
+- [keeper-confirms-outdated-unknown-ranges](keeper-confirms-outdated-unknown-ranges.md): A keeper confirms a chronicle's layout whose unknown ranges are outdated (open)
 - [keeper-failure-after-recovery](keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
 - [last-attempt-hides-cause](last-attempt-hides-cause.md): An unanswered last attempt hid the cause of a failed call
 - [last-coordinator-removed](last-coordinator-removed.md): `node remove` removed the last coordinator
@@ -152,6 +153,7 @@
 - [lost-story-claim-listed-free](lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
 - [lost-story-unavailable](lost-story-unavailable.md): A connected client's replay of a lost story timed out after a restore
 - [lost-take-with-surviving-steps](lost-take-with-surviving-steps.md): A claim whose take was lost was won again although later steps survived
+- [lost-tombstone-of-retired-story](lost-tombstone-of-retired-story.md): A lost tombstone of a retired story failed every later read of its chronicle
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB (open)
@@ -175,6 +177,7 @@
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
 - [paused-coordinator-blocks-host-name](paused-coordinator-blocks-host-name.md): One paused coordinator blocked new clients whose endpoint was one name for all coordinators
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
+- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator does not learn of a retired story from its peers (open)
 - [pending-claim-fails-listing](pending-claim-fails-listing.md): One pending conditional claim failed the listing of all claims
 - [pending-claim-fails-takes](pending-claim-fails-takes.md): Takes failed at once while a conditional claim was pending
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
@@ -187,6 +190,7 @@
 - [recovery-frees-claims](recovery-frees-claims.md): A recovery freed the claims of a split story
 - [recovery-gap-frees-claims](recovery-gap-frees-claims.md): A gap in a recovered catalog freed claims
 - [recovery-publishes-abandoned-upload](recovery-publishes-abandoned-upload.md): A recovery replaced intact archive objects with an upload that had one copy
+- [recovery-waits-for-retired-story](recovery-waits-for-retired-story.md): A recovery waited for an unreadable object of a retired story
 - [recovery-without-coordinator](recovery-without-coordinator.md): A mirror without a registered coordinator counted as current
 - [recreated-story-gap](recreated-story-gap.md): A chronicle read returned a deleted story, and skipped its successor
 - [recreated-story-not-found](recreated-story-not-found.md): A recreated story was `NOT_FOUND` while no coordinator answered

@@ -144,7 +144,7 @@ Result<void> MetadataImage::check_partial_tables(const StoredFiles& files, bool 
       const CatalogVersion catalog = get_catalog_version(entry.story);
       const Timestamp known_end =
           may_be_outdated ? get_archived_through(*catalog.record) : catalog.record->merged_through;
-      if (entry.extent.end > known_end) return *table.read_error;
+      if (entry.extent.end > known_end && !is_retired(entry.story)) return *table.read_error;
     }
   }
   return {};

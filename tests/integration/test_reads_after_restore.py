@@ -2,6 +2,8 @@
 
 import json
 import os
+import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -90,6 +92,23 @@ def test_chronicle_reports_the_unknown_range_of_a_story_before_its_creation(clus
     assert client.story("c/old").replay(timestamp, timestamp + 1).complete
     arguments = [cluster.directory / "archive", "c", f"--start={timestamp}", f"--end={timestamp + 1}"]
     wait_until(lambda: replay_archive(*arguments).records[-1].get("error") == "DATA_LOSS")
+
+
+def test_slow_coordinator_hides_no_unknown_range_of_a_new_story(cluster, client, tmp_path, request):
+    restore_archive(cluster, create_backup(cluster, client, tmp_path / "backup"))
+    timestamp = client.story("c/old").append("restored").timestamp
+    assert client.chronicle("c").replay(timestamp, timestamp + 1, wait=120).complete
+    client.admin().create_story("c/new", acceptance_window="1h")
+    cluster.signal_node("coordinator-0", signal.SIGSTOP)
+    resume_timer = threading.Timer(6, cluster.signal_node, ["coordinator-0", signal.SIGCONT])
+    resume_timer.start()
+    reason = "journal/bugs/keeper-confirms-outdated-unknown-ranges.md"
+    request.applymarker(pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=True))
+    try:
+        with pytest.raises(storylog.DataLossError):
+            client.chronicle("c").replay(timestamp, timestamp + 1)
+    finally:
+        resume_timer.join()
 
 
 @pytest.mark.parametrize("accepted_path", ["*", "c", "other"])

@@ -1,10 +1,14 @@
 // Deleted stories leave the metadata store, and every answer stays the same.
+#include <gtest/gtest-spi.h>
+
 #include "archive_reader/archive_replay.h"
 #include "client/read/range_reader.h"
 #include "coordinator/stories/story_cache.h"
 #include "merger/catalog/catalog.h"
 #include "merger/catalog/catalog_edits.h"
 #include "metadata/retired_stories.h"
+#include "schema/creation_messages.h"
+#include "recovery/metadata_image.h"
 #include "schema/story_state_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -198,6 +202,60 @@ TEST_F(StoryRetirement, ReadAcrossALostRangeOfTheRegistryReportsThePossibleDelet
   EXPECT_EQ(replay_source("project", layout_.story.created_at), "EXPIRED");
   EXPECT_EQ(replay_archive("project", layout_.story.created_at), "EXPIRED");
   EXPECT_EQ(replay_source("project", later_time), "success");
+}
+
+TEST_F(StoryRetirement, ReadAfterALostTombstoneReportsNoDeletion) {
+  start_and_archive_events();
+  const std::map<std::string, std::string> earlier_objects = objects_;
+  delete_story(layout_.story.id);
+  wait_until_retired(layout_.story.id);
+  simulator_.run_for(10s);
+  const Timestamp later_time = session_->estimate_cluster_time() - 5s;
+  std::erase_if(objects_, [&](const auto& object) {
+    return object.first.starts_with("packs/") && !earlier_objects.contains(object.first);
+  });
+  restart_nodes();
+  EXPECT_EQ(replay_source("project", layout_.story.created_at), "EXPIRED");
+  EXPECT_EQ(replay_archive("project", later_time), "success");
+  EXPECT_EQ(replay_source("project", later_time), "success");
+}
+
+TEST_F(StoryRetirement, RecoveryNeedsNoUnreadableObjectOfARetiredStory) {
+  start_and_archive_events();
+  const SegmentFileEntry entry{layout_.story.id, get_catalog_record().extents.at(0)};
+  StoredFiles files;
+  files.partial_tables.push_back({{.entries = {entry}}, Error{ErrorCode::kUnavailable, "the object is unreadable"}});
+  const auto check_files = [&] {
+    MetadataImage::Values values;
+    for (const KeyValue& stored : simulator_.get_metadata().list_keys("").entries) values[stored.key] = stored.value;
+    return describe_result(MetadataImage(std::move(values)).check_partial_tables(files, /*may_be_outdated=*/true));
+  };
+  delete_story(entry.story);
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().is_deleted(); }));
+  EXPECT_EQ(check_files(), "success");
+  wait_until_retired(entry.story);
+  EXPECT_EQ(check_files(), "success");
+}
+
+TEST_F(StoryRetirement, KnownIssueCoordinatorLearnsAMissedDeletionFromItsPeers) {
+  scenario_.coordinator_count = 3;
+  start_and_archive_events();
+  SimulatedNetwork& network = simulator_.get_network();
+  network.cut_link("coordinator-2", SimulatedMetadata::kMachineName);
+  network.cut_link(SimulatedMetadata::kMachineName, "coordinator-2");
+  network.isolate_machine("coordinator-2");
+  simulator_.run_for(10s);
+  delete_story(layout_.story.id);
+  wait_until_retired(layout_.story.id);
+  network.reconnect_machine("coordinator-2");
+  simulator_.run_for(30s);
+  const Result<GetStoryStatusesReply> reply = wait_for_result<GetStoryStatusesReply>([&](auto callback) {
+    session_->get_rpc_client().call(cluster_->get_coordinators().at(2),
+                                    GetStoryStatusesRequest{.stories = {layout_.story.id}}, 10s, callback);
+  });
+  ASSERT_TRUE(reply) << reply.error().message;
+  ASSERT_TRUE(reply->is_confirmed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply->statuses.at(0).is_deleted), "is_deleted");
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "client/read/plan/layout_refresh.h"
 #include "client/read/scan/event_interleaving.h"
@@ -9,6 +10,18 @@
 #include "core/names.h"
 
 namespace storylog {
+namespace {
+
+// Returns whether each registered story whose path has no record was retired, or lost in a recovery, by `start`.
+bool have_unrecorded_stories_ended(const ListStoryRecordsReply& reply, Timestamp start) {
+  const auto has_retired_by_start = [start](const StoryRecord& record) {
+    return is_registry_path(record.story.path) && record.deleted_at <= start;  // See get_retired_through.
+  };
+  return std::ranges::any_of(reply.records, has_retired_by_start) &&
+         std::ranges::all_of(reply.unknown_ranges, [start](const TimeRange& range) { return range.end <= start; });
+}
+
+}  // namespace
 
 RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout,
                                std::function<void(StoryLayout)> on_story, StoryFilter filter)
@@ -47,6 +60,12 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
         context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
     }
     apply_entries();
+    if (have_unrecorded_stories_ended(*reply, context_.get_parameters().start.timestamp)) {
+      // The replaced range may have the tombstones of the stories without a record.
+      std::set<std::string_view> paths;
+      for (const StoryRecord& record : reply->records) paths.insert(record.story.path);
+      std::erase_if(pending_stories_, [&](const auto& entry) { return !paths.contains(entry.second.get_story_path()); });
+    }
     for (const StoryRecord& record : reply->records)
       is_registry_path(record.story.path) ? report_retired_stories(record) : apply_record(record, lost_through);
     has_skipped_entries_ = true;
