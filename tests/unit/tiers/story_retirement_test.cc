@@ -7,8 +7,8 @@
 #include "merger/catalog/catalog.h"
 #include "merger/catalog/catalog_edits.h"
 #include "metadata/retired_stories.h"
-#include "schema/creation_messages.h"
 #include "recovery/metadata_image.h"
+#include "schema/creation_messages.h"
 #include "schema/story_state_messages.h"
 #include "unit/tiers/archive_cluster.h"
 

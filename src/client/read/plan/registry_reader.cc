@@ -64,7 +64,8 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
       // The replaced range may have the tombstones of the stories without a record.
       std::set<std::string_view> paths;
       for (const StoryRecord& record : reply->records) paths.insert(record.story.path);
-      std::erase_if(pending_stories_, [&](const auto& entry) { return !paths.contains(entry.second.get_story_path()); });
+      std::erase_if(pending_stories_,
+                    [&](const auto& entry) { return !paths.contains(entry.second.get_story_path()); });
     }
     for (const StoryRecord& record : reply->records)
       is_registry_path(record.story.path) ? report_retired_stories(record) : apply_record(record, lost_through);
