@@ -132,3 +132,16 @@ No promise in the table of `guarantees.md` is weaker. These statements are:
 - Listings of stories and chronicles need etcd.
 - Archiving lags by up to 7 minutes instead of about 30 s. Backups lack that much more, and so does a cluster that loses both holders of a file.
 - An expired event's bytes stay until its whole pack has expired, which can be long after a retention is shortened. A full archive deletes nothing, which is a known issue.
+
+### Changed after that review
+
+Someone other than its author read each of the first three changes.
+
+| Change | Verdict |
+|---|---|
+| `lease_checks.py` accepts a status without its payload if `complete` is false | `claims.md` permits exactly that. Other bytes still fail |
+| The test of stalled HTTP reads sets `http.idle_timeout` to a day | The default closed the reads once a starved run exceeded 60 s. The assertions are the same |
+| The runbook's `claims list` has a timeout of 60 s instead of 10 s | Looser in time, like the file's other calls. It now fails on an error, which it took for an empty list |
+| `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Not reviewed. The assertions are the same, and a slow disk no longer prevents their precondition |
+| `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
+| The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
