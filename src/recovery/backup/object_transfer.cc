@@ -35,12 +35,17 @@ Result<std::vector<ObjectInfo>> list_prefix(ObjectStore& store, const ArchivePre
 Result<std::vector<ObjectInfo>> list_all_prefixes(ObjectStore& store, std::string_view root) {
   std::vector<ArchivePrefix> prefixes = {kMetadataPrefix, kEmptyTailPrefix};
   prefixes.insert(prefixes.end(), kContentPrefixes.begin(), kContentPrefixes.end());
+  std::mutex mutex;
   std::vector<ObjectInfo> objects;
-  for (const ArchivePrefix& prefix : prefixes) {
-    Result<std::vector<ObjectInfo>> listing = list_prefix(store, prefix, root);
-    if (!listing) return listing;
+  // Each listing takes three consecutive requests per bucket.
+  const Result<void> listed = call_in_parallel(prefixes.size(), prefixes.size(), [&](size_t index) -> Result<void> {
+    Result<std::vector<ObjectInfo>> listing = list_prefix(store, prefixes[index], root);
+    if (!listing) return listing.error();
+    const std::scoped_lock lock(mutex);
     std::ranges::move(*listing, std::back_inserter(objects));
-  }
+    return {};
+  });
+  if (!listed) return listed.error();
   return objects;
 }
 
