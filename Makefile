@@ -12,8 +12,8 @@ PACKAGE_INTERPRETERS := $(patsubst %,build/interpreters/3.%/bin/python,10 11 12 
 PYTHON := /usr/bin/python3
 # One job per core, and at most one per GiB of available memory.
 JOBS ?= $(shell awk -v cores=$$(nproc) '/MemAvailable/ { gib = int($$2 / 2^20) + 1; print (gib < cores ? gib : cores) }' /proc/meminfo)
-# Each Python test runs a cluster of about seven processes, which mostly wait.
-PYTEST_JOBS ?= $(shell echo $$(($(JOBS) > 1 ? 3 * $(JOBS) / 4 : 1)))
+# Each Python test runs a cluster of about seven processes. More workers starve them until requests time out.
+PYTEST_JOBS ?= $(shell echo $$((($(JOBS) + 1) / 2)))
 
 # The size of `make soak`. Each run takes new seeds unless SEED is set.
 SEED ?= $(shell date +%s)
@@ -110,8 +110,9 @@ build/oldest-extras/bin/pytest:
 
 test-sanitizers: test-cpp-sanitized test-python-sanitized
 
+# ClosedLoopDistributionTest repeats ClosedLoopTest's scenario with 16 seeds, which takes minutes with a sanitizer.
 test-cpp-sanitized: build-address build-thread
-	$(CTEST) --test-dir build/address --label-exclude '^simulation$$'
+	$(CTEST) --test-dir build/address --label-exclude '^simulation$$' --exclude-regex ClosedLoopDistributionTest
 	build/address/test_bin/simulation_runner --seed 1 --count 8 --jobs $(JOBS)
 	build/thread/test_bin/linux_runtime_test --gtest_brief
 

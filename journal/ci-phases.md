@@ -28,3 +28,10 @@ concurrent run could rewrite the file, and xdist fails if two workers have diffe
 
 Plain `-E` output lacks `NOLINT` comments, macro definitions and repeated includes, on which findings depend. `-frewrite-includes` keeps all text.
 Only passes are cached. For the six files of `src/rpc`, a run took 57 CPU-seconds, and 1.3 from the cache.
+
+## Starved clusters
+
+With zones, packs and the shorter tick, 24 Python workers alone raised the load average to 230, and two runbook tests missed timeouts of 10 s. Their set-up took 120-175 s.
+Linux's autogroups give each session an equal share of the CPU, whatever its niceness. Each node of `storylog local` has its own session, while all machines of the runbook tests
+shared one with pytest and the compilers. Each such machine now has a session, and there are 16 workers. The two changes were not measured separately.
+etcd took 30-40% of a core in the longest tests; why is not known.

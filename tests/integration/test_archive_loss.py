@@ -219,8 +219,11 @@ def test_verify_fails_on_an_archive_without_its_metadata_or_packs(start_cluster,
     cluster = start_cluster(settings=FAST_TIERS)
     archive = cluster.directory / "archive"
     archive_event(cluster, "first")
-    cluster.stop_nodes()
     command = ["archive", "verify", f"--set=archive.directory={archive}"]
+    # A mirror from before the pack's publication reports the lost range without the pack's key.
+    published_before = cluster.run_client_command("replay", STORY).records[-1]["end"]
+    wait_until(lambda: (run_storylog(*command).record["verified_through"] or "") > published_before)
+    cluster.stop_nodes()
     run_storylog(*command)
     if "metadata" in names:
         shutil.rmtree(archive / "metadata")

@@ -45,6 +45,7 @@ class Machine:
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
             text=True,
+            start_new_session=True,  # Linux shares the CPU among sessions, and each node of the other tests has one.
         )
 
     def start(self):

@@ -216,8 +216,8 @@ TEST_F(KeeperTombstoneTest, EndedShardsOfOneChronicleLeaveRoomForOthers) {
     ASSERT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, ShardId{id}}), IsAccepted());
   EXPECT_FALSE(create_shard(998, fmt::format("{:0128}/story", 0)));
   EXPECT_TRUE(create_shard(999, "other/story"));
-  for (const PartitionLoad& load : wait_for_reply(send_request(0, GetKeeperLoadRequest()))->partitions)
-    EXPECT_FALSE(load.is_table_nearly_full);
+  const auto reply = wait_for_reply(send_request(0, GetKeeperLoadRequest()));
+  for (const PartitionLoad& load : reply->partitions) EXPECT_FALSE(load.is_table_nearly_full);
 }
 
 }  // namespace
