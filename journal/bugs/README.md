@@ -7,7 +7,6 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
 - [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost
-- [keeper-confirms-outdated-unknown-ranges](keeper-confirms-outdated-unknown-ranges.md): A keeper confirms a chronicle's layout whose unknown ranges are outdated
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
@@ -157,6 +156,8 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [finished-recovery-keeps-tokens](finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [follow-across-restore](follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
 - [follow-takes-loss-for-deletion](follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
+- [keeper-confirms-layout-before-restore](keeper-confirms-layout-before-restore.md): A keeper's confirmation made a client adopt the cluster id from before a restore
+- [keeper-confirms-outdated-unknown-ranges](keeper-confirms-outdated-unknown-ranges.md): A keeper confirms a chronicle's layout whose unknown ranges are outdated
 - [keeper-failure-after-recovery](keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
 - [latest-backup-and-replacement](latest-backup-and-replacement.md): `latest` ignored the cluster, and a damaged backup made an intact archive unusable
 - [lost-redirect](lost-redirect.md): A rewritten file without its redirect was missing from listings

@@ -1,9 +1,14 @@
 # A keeper confirms a chronicle's layout whose unknown ranges are outdated
 
 A registry's layout has the unknown ranges of its members, which grow when a story with a long window is created before `accept-loss`. `GetStoryState` confirms only
-the cutoff and the deletion, so `LayoutRefresh::handle_state` keeps the cached ranges. With the coordinator paused for 0.7 s, a chronicle's read was complete; the next three were `DATA_LOSS`.
+the cutoff and the deletion, so `LayoutRefresh::handle_state` kept the cached ranges. With the coordinator paused for 0.7 s, a chronicle's read was complete; the next three were `DATA_LOSS`.
 
-**Leads.** The keeper cannot compute the ranges without listing the chronicle. The client could ignore keepers' answers for a registry with `cluster_unknown_ranges`,
-but then each such read would wait 2 s while the coordinators are down, for as long as the cluster exists. Only a read that starts within a window of an unknown range needs that.
+**Fix.** An added range lies within one acceptance window, at most an hour, after an unknown range of the cluster. `ReadPlanner` refreshes the registry of a read that overlaps
+that hour only through a coordinator, and fails with `UNAVAILABLE` after the read's `timeout`. A read from "now" is exempt, because an added range ends at the story's creation.
 
-**Test.** `test_slow_coordinator_hides_no_unknown_range_of_a_new_story`.
+**Cost.** A chronicle's read with the default start counts as overlapping, so in a restored cluster it needs a coordinator even after `accept-loss`. Reads of named stories do not.
+
+**Rejected.** The keeper cannot compute the ranges without listing the chronicle. Merely ignoring the keepers' answers would end in a cut, and then use the same cached layout.
+
+**Tests.** `test_slow_coordinator_hides_no_unknown_range_of_a_new_story`, `test_stopped_coordinator_hides_no_unknown_range_of_a_new_story`,
+`KeeperConfirmationTest.ChronicleNeedsACoordinatorOnlyWithinAnHourAfterAnUnknownRange`.

@@ -21,3 +21,5 @@ Independent testers noted these, and did not confirm them.
 - `EventIdScanner::skip_lost_range` treats a whole pack as lost if one block is damaged.
 - A dataclass that subclasses `dict` and has unusual keys is encoded by its items. 0.4.0 wrote its fields.
 - `tolerated_failure` does not check etcd members whose zone is unknown.
+- `StoryStateService::ask_coordinator` relays a `GetStoryReply` even if the coordinator's cache is unconfirmed. If the keeper's etcd takes over 100 ms and that coordinator
+  is cut off, its outdated cutoff or deletion state wins over etcd's answer. `GetStoryStatusesReply` has `is_confirmed`, but lacks the path that the keeper must check.

@@ -94,7 +94,7 @@ def test_chronicle_reports_the_unknown_range_of_a_story_before_its_creation(clus
     wait_until(lambda: replay_archive(*arguments).records[-1].get("error") == "DATA_LOSS")
 
 
-def test_slow_coordinator_hides_no_unknown_range_of_a_new_story(cluster, client, tmp_path, request):
+def test_slow_coordinator_hides_no_unknown_range_of_a_new_story(cluster, client, tmp_path):
     restore_archive(cluster, create_backup(cluster, client, tmp_path / "backup"))
     timestamp = client.story("c/old").append("restored").timestamp
     assert client.chronicle("c").replay(timestamp, timestamp + 1, wait=120).complete
@@ -102,13 +102,26 @@ def test_slow_coordinator_hides_no_unknown_range_of_a_new_story(cluster, client,
     cluster.signal_node("coordinator-0", signal.SIGSTOP)
     resume_timer = threading.Timer(6, cluster.signal_node, ["coordinator-0", signal.SIGCONT])
     resume_timer.start()
-    reason = "journal/bugs/keeper-confirms-outdated-unknown-ranges.md"
-    request.applymarker(pytest.mark.xfail(reason=reason, raises=pytest.fail.Exception, strict=True))
     try:
         with pytest.raises(storylog.DataLossError):
             client.chronicle("c").replay(timestamp, timestamp + 1)
     finally:
         resume_timer.join()
+
+
+def test_stopped_coordinator_hides_no_unknown_range_of_a_new_story(cluster, client, tmp_path):
+    restore_archive(cluster, create_backup(cluster, client, tmp_path / "backup"))
+    timestamp = client.story("c/old").append("restored").timestamp
+    assert client.chronicle("c").replay(timestamp, timestamp + 1, wait=120).complete
+    assert client.story("c/old").replay(timestamp, timestamp + 1).complete  # Caches the layout.
+    client.admin().create_story("c/new", acceptance_window="1h")
+    cluster.signal_node("coordinator-0", signal.SIGSTOP)
+    try:
+        with pytest.raises(storylog.UnavailableError):
+            client.chronicle("c").replay(timestamp, timestamp + 1, timeout=3)
+        assert client.story("c/old").replay(timestamp, timestamp + 1).complete
+    finally:
+        cluster.signal_node("coordinator-0", signal.SIGCONT)
 
 
 @pytest.mark.parametrize("accepted_path", ["*", "c", "other"])

@@ -13,7 +13,7 @@ using Wait = StoryDriver::Wait;
 
 constexpr size_t kPageSize = 1000;
 constexpr Duration kMinAcceptanceWindow = 1ms;
-constexpr Duration kMaxAcceptanceWindow = 1h;
+constexpr Duration kMaxAcceptanceWindow = 1h;  // read_planner.cc relies on this limit.
 constexpr Duration kRunningTimeTimeout = 5s;
 constexpr Duration kRunningTimePollInterval = 10ms;
 

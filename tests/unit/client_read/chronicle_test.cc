@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "client/read/read_position.h"
+#include "schema/story_state_messages.h"
 #include "unit/client_read/read_fixture.h"
 
 namespace storylog {
@@ -225,6 +226,71 @@ TEST_F(ChronicleTest, FollowReturnsTheEventsBelowALostRangeOfTheRegistry) {
   ASSERT_EQ(follow->error.value().lost_ranges.at(0).start, lost_range.start);
   EXPECT_EQ(follow->final_events, intact_events);
   EXPECT_LE(follow->marks.back().complete_through, lost_range.start);
+}
+
+// The coordinator resolves paths but answers no refresh of a layout. The keepers confirm every layout.
+class KeeperConfirmationTest : public ReadTest {
+ protected:
+  KeeperConfirmationTest() {
+    cluster.coordinator.server->register_handler<GetStoryRequest>(
+        [](const GetStoryRequest& /*request*/, const Responder<GetStoryReply>& responder) {
+          responder.send_error({ErrorCode::kUnavailable, "the coordinator is busy"});
+        });
+    cluster.coordinator.server->register_handler<ResolveStoryRequest>(
+        [this](const ResolveStoryRequest& request, const Responder<ResolveStoryReply>& responder) {
+          responder.send_reply({.layout = make_layout(request.path), .cluster_time = simulator.get_time()});
+        });
+    for (FakeNode& keeper : cluster.keepers) {
+      keeper.server->register_handler<GetStoryStateRequest>(
+          [](const GetStoryStateRequest& /*request*/, const Responder<GetStoryStateReply>& responder) {
+            responder.send_reply({});
+          });
+    }
+  }
+
+  StoryLayout make_layout(const std::string& path) {
+    StoryLayout layout = *model.find_layout(path);
+    for (const ShardDescriptor& shard : layout.shards) {
+      layout.routes.push_back({shard.partition, Epoch{1}, {cluster.keepers[0].endpoint}, 3});
+      layout.routes.back().cluster = cluster_id;
+    }
+    layout.cluster_unknown_ranges = unknown_ranges;
+    if (!path.ends_with('/')) layout.unknown_ranges = unknown_ranges;
+    return layout;
+  }
+
+  ClusterId cluster_id{1};
+  std::vector<TimeRange> unknown_ranges;
+};
+
+TEST_F(KeeperConfirmationTest, ChronicleNeedsACoordinatorOnlyWithinAnHourAfterAnUnknownRange) {
+  const Timestamp recovery_time = simulator.get_time();
+  unknown_ranges = {{recovery_time - 1ms, recovery_time}};
+  cluster.coordinator.server->register_handler<GetStoryRequest>(
+      [this](const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {
+        if (request.story != model.find_layout("c/s")->story.id)
+          return responder.send_error({ErrorCode::kUnavailable, "the coordinator is busy"});
+        responder.send_reply({.layout = make_layout("c/s")});
+      });
+  simulator.run_for(2h);
+  const auto replay_at = [&](Timestamp start) { return run_replay({.start = start, .end = start + 1ms}, {"c"}); };
+  EXPECT_EQ(replay_at(recovery_time)->get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_EQ(replay_at(recovery_time + 1h - 1ns)->get_error_code(), ErrorCode::kUnavailable);
+  expect_complete(*replay_at(recovery_time + 1h));
+  expect_complete(*replay_at(recovery_time - 2ms));
+}
+
+TEST_F(KeeperConfirmationTest, DoesNotConfirmALayoutFromBeforeARestore) {
+  model.create_story("c/other");
+  expect_complete(*run_replay());
+  const Timestamp start = simulator.get_time();
+  simulator.run_for(1s);
+  cluster_id = ClusterId{2};
+  unknown_ranges = {{start, start + 1ms}};
+  // The resolution of "c/other" reveals the restore after the planner has copied the cached layout of "c/s".
+  run_replay({.start = start + 1ms}, {"c/other", "c/s"});
+  EXPECT_EQ(session.get_restore_count(), 1);
+  EXPECT_EQ(run_replay({.start = start})->get_error_code(), ErrorCode::kDataLoss);
 }
 
 // The story "c/lost" has a lost range, and the earlier events of "c/s" take many more pages than its own.

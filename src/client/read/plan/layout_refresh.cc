@@ -22,6 +22,15 @@ constexpr int kMaxPendingKeeperCount = 3;
 
 CoordinatorContact& get_contact(Session& session) { return session.get_read_state().coordinator_contact; }
 
+// Returns whether the session has seen a restore since `layout` was cached. A restore resets the epochs of known
+// routes.
+bool predates_restore(const Session& session, const StoryLayout& layout) {
+  return std::ranges::any_of(layout.routes, [&](const PartitionRoute& route) {
+    const PartitionRoute* known = session.find_route(route.partition);
+    return known != nullptr && (known->cluster != route.cluster || (known->epoch == Epoch() && route.epoch != Epoch()));
+  });
+}
+
 // Its pending calls and timers own it.
 class LayoutRefresh : public std::enable_shared_from_this<LayoutRefresh> {
  public:
@@ -115,6 +124,8 @@ class LayoutRefresh : public std::enable_shared_from_this<LayoutRefresh> {
   void handle_state(const GetStoryStateReply& state) {
     STORYLOG_COVER("read.layout_confirmed_by_keeper");
     if (state.is_deleted) return handle_answer(GetStoryReply{});
+    // Session::cache_layout would adopt the earlier cluster's id from the routes.
+    if (predates_restore(session_, layout_)) return;
     layout_.expired_through = std::max(layout_.expired_through, state.expired_through);
     layout_.retention = state.retention;
     handle_answer(GetStoryReply{.layout = layout_});

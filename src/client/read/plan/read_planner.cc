@@ -13,6 +13,8 @@ namespace {
 
 // Bounds durations so that adding them to a time cannot overflow.
 constexpr Duration kMaxDuration = std::chrono::years(101);
+// Must be at least the limits of story_admin_service.cc and of the setting stories.acceptance_window.
+constexpr Duration kMaxAcceptanceWindow = 1h;
 
 Result<void> validate_duration(std::string_view name, Duration value, Duration min_value) {
   if (value >= min_value && value <= kMaxDuration) return {};
@@ -47,6 +49,20 @@ Result<void> validate_sources(const std::vector<std::string>& sources) {
 }
 
 bool is_relative(const std::optional<TimeBound>& bound) { return bound && std::holds_alternative<Now>(*bound); }
+
+// Returns whether a story that was created after `layout` was cached may have added an unknown range to it that
+// overlaps the read. Such a range lies between a recovery and that creation, within one acceptance window of the
+// recovery. Only a coordinator knows it: see list_unknown_ranges_before_creation.
+bool may_lack_unknown_range(const StoryLayout& layout, const ReadSpecification& specification, Timestamp cursor_time,
+                            Timestamp now) {
+  if (!is_registry_path(layout.story.path)) return false;
+  if (is_relative(specification.start) && std::get<Now>(*specification.start).offset >= 0ns) return false;
+  const Timestamp start = resolve_bound(specification.start.value_or(cursor_time), now);
+  const Timestamp end = is_relative(specification.end) ? Timestamp::max() : std::get<Timestamp>(specification.end);
+  return std::ranges::any_of(layout.cluster_unknown_ranges, [&](const TimeRange& range) {
+    return range.end < end && start < range.end + kMaxAcceptanceWindow;
+  });
+}
 
 }  // namespace
 
@@ -215,8 +231,19 @@ void ReadPlanner::refresh_layouts() {
   while (next_refresh_index_ < layout_count && refresh_count_ < ReadUsage::kMaxRequestCount) {
     const size_t index = next_refresh_index_++;
     ++refresh_count_;
-    start_layout_refresh(session_, get_layout(index), plan_.parameters.timeout,
-                         refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
+    const StoryLayout& layout = get_layout(index);
+    if (!may_lack_unknown_range(layout, specification_, plan_.parameters.start.timestamp,
+                                session_.estimate_cluster_time())) {
+      start_layout_refresh(session_, layout, plan_.parameters.timeout,
+                           refresh_scope_.bind(std::bind_front(&ReadPlanner::handle_refresh, this, index)));
+      continue;
+    }
+    session_.call_coordinator(GetStoryRequest{layout.story.id}, plan_.parameters.timeout,
+                              refresh_scope_.bind([this, index](const Result<GetStoryReply>& reply) {
+                                if (reply || reply.error().code == ErrorCode::kNotFound)
+                                  return handle_refresh(index, reply);
+                                finish_planning(reply.error());
+                              }));
   }
 }
 
@@ -243,6 +270,14 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
 }
 
 void ReadPlanner::abandon_refresh() {
+  for (const StoryLayout& registry : plan_.registries) {
+    if (may_lack_unknown_range(registry, specification_, plan_.parameters.start.timestamp,
+                               session_.estimate_cluster_time())) {
+      return finish_planning(make_error(ErrorCode::kUnavailable,
+                                        "no coordinator answers to confirm the lost ranges of {} after a restore",
+                                        get_chronicle_name(registry.story.path)));
+    }
+  }
   refresh_scope_.cancel_callbacks();
   refresh_count_ = 0;
   finish_if_resolved();
