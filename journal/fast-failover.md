@@ -74,4 +74,33 @@ ran at once and shared a disk. Each cell has all runs' longest time-to-final in 
 
 **The goal is met in only three of twelve runs,** and the worst runs after a kill are worse than before. They are not diagnosed. There was no run without a fault,
 so a stall of the shared disk cannot be told from a slow failover. After a cut, two runs started three epochs where e52b9f89 always started one; the other two
-may be the old leader's return after the run, as in the other rows, or needless failovers. Next: one cluster at a time, a control without a fault, and the duration of each step in the log.
+may be the old leader's return after the run, as in the other rows, or needless failovers.
+
+## One cluster at a time
+
+f4089605 ran the same load on an idle 32-core AMD EPYC virtual machine, with a new cluster for each case and a control without a fault. e52b9f89 was not run again.
+
+```sh
+make fault-tools
+PYTHONPATH=tests:bench:build/release/python /usr/bin/python3 bench/run_degraded_nodes.py \
+  --rate=50000 --writers=1000 --stories=150 --readers=150 --threads=4 --cases kill pause cut no_fault
+```
+
+Each cell has all three runs in order, and times are in ms. No run had an error or a wrong answer. The control measures 12 s, and the others 10 s, with the fault about 2 s before the end.
+
+| Fault of a leader | Goal | Longest time-to-final | Its p99 | Longest acknowledgement | Busy stories' longest freeze | New epochs |
+|---|---|---|---|---|---|---|
+| Killed | 100 | 78, 398, 63 | 14, 128, 11 | 79, 381, 64 | 57, 228, 47 | 3, 3, 3 |
+| Paused | 150 | 126, 132, 123 | 10, 12, 14 | 125, 132, 123 | 98, 117, 119 | 2, 3, 2 |
+| Cut off from all keepers and etcd | 150 | 430, 322, 201 | 101, 80, 10 | 338, 294, 140 | 225, 225, 114 | 1, 1, 3 |
+| None | | 344, 56, 114 | 45, 10, 35 | 301, 60, 91 | 238, 48, 70 | 0, 0, 0 |
+
+**The goal is met in five of nine runs, and never after a cut.**
+
+- A slow run needs neither a failover nor a second cluster: one control took 344 ms without a new epoch.
+- That control and the three slowest runs with a fault all froze a busy story for 225 to 238 ms, and had a p99 of 45 ms or more. The other six runs with a fault had a p99 of at most 14 ms.
+  This suggests one stall that is independent of the fault. Its cause is unknown: all nodes still share one disk, and neither fsync latency nor TCP retransmissions were recorded.
+- The cut without such a stall still took 201 ms, 61 ms more than its longest acknowledgement. That fits the reader's hedge delay seen in the simulator, but was not traced.
+- No control started an epoch. The other counts cover all partitions and are read after the fault has ended, so they can include the old leader's return, and do not rule out a needless failover.
+
+The 865 ms did not recur, but three runs cannot exclude it. Next: record the time of the longest freeze, the fsync latency, and the duration of each failover step.

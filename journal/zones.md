@@ -55,7 +55,27 @@ In the simulator, with etcd stalled for 500 ms, the longest time-to-final was 52
 Idle clients, new clients, new stories and split stories took at most 323 ms without an election.
 The wait of 5.8 s that was reported for 0.4.0 after a cut did not occur, neither there nor on real processes. The report has no script, and these scenarios were not run on 0.4.0, so its cause is unknown.
 
-`tests/fault/zone_benchmark.py` measures real processes, and always fails the zone with etcd's leader. Its only run so far was on a 32-core machine with a load average of about 130, with
-1,500 events/s: the longest time-to-final was 487 ms after a kill, and 873 and 949 ms after two cuts, without an error. The margin after a cut is thin, and an idle machine has not been measured.
+`tests/fault/zone_benchmark.py` measures real processes, and always fails the zone with etcd's leader. Its first run was on a 32-core machine with a load average of about 130, with
+1,500 events/s: the longest time-to-final was 487 ms after a kill, and 873 and 949 ms after two cuts, without an error.
+
+f4089605 then ran on an idle 32-core AMD EPYC virtual machine, with 9 keepers and 6 mergers on one disk, and 50,000 events/s. Each of three new clusters had a kill and then a cut, of 7 s each.
+
+```sh
+make fault-tools
+PYTHONPATH=tests:build/release/python /usr/bin/python3 -m fault.zone_benchmark \
+  --rate=50000 --writers=1000 --stories=150 --readers=150 --threads=4 --faults kill cut_off
+```
+
+Each cell has all runs in order, in ms. No run had an error or a wrong answer.
+
+| Phase | Longest time-to-final | Its p99 | Longest acknowledgement |
+|---|---|---|---|
+| The zone is killed | 445, 532, 506 | 199, 26, 106 | 440, 531, 505 |
+| It restarts | 227, 157, 173 | 58, 24, 45 | 241, 156, 194 |
+| The zone is cut off | 1,296, 818, 215 | 991, 541, 41 | 1,305, 813, 179 |
+| It reconnects | 125, 368, 101 | 16, 53, 23 | 135, 326, 123 |
+
+**One of three cuts exceeded a second.** The longest acknowledgement was as long, so the delay is in the write path. It is not diagnosed, and neither is the cut of 215 ms, which is shorter than etcd's election timeout.
+The runs did not record etcd's elections or new epochs, and had no phase without a fault. On the same machine, a cluster [without a fault](fast-failover.md#one-cluster-at-a-time) took up to 344 ms.
 
 **A side effect.** Tests that needed two partitions without common keepers had relied on the old placement's variety, and now reshard until they have them.
