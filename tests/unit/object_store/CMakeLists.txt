@@ -1,1 +1,1 @@
-storylog_add_test(object_store storylog_object_store storylog_linux_runtime storylog_simulator)
+storylog_add_test(object_store storylog_local storylog_object_store storylog_linux_runtime storylog_simulator)

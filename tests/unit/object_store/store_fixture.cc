@@ -48,7 +48,9 @@ void StoreFixture::start_minio(const std::vector<std::string>& buckets, bool use
     create_certificate(directory_);
     options_.s3.ca_file = directory_ / "public.crt";
   }
-  const Address address = (*runtime_.get_network().listen("127.0.0.1:0", nullptr))->get_address();
+  // Another process could take an ephemeral port before MinIO listens on it.
+  minio_ports_ = *local::reserve_ports(1);
+  const Address address = local::make_loopback_address(minio_ports_.base_port);
   minio_pid_ =
       start_program({"env", "MINIO_UPDATE=off", "MINIO_BROWSER=off", "MINIO_ROOT_USER=" + options_.s3.access_key_id,
                      "MINIO_ROOT_PASSWORD=" + options_.s3.secret_access_key, "minio", "server", "--quiet", "--address",

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 
+#include "local/ports.h"
 #include "runtime/linux/linux_runtime.h"
 #include "storage/object_store/archive_options.h"
 #include "storage/object_store/http_client.h"
@@ -44,6 +45,7 @@ class StoreFixture : public testing::Test {
 
  private:
   pid_t minio_pid_ = 0;
+  local::PortReservation minio_ports_;
   std::unique_ptr<s3::HttpClient> client_;
 };
 
