@@ -185,7 +185,8 @@ def test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance(tmp_p
         # Every keeper has synced the entries that closed those ranges once it has caught up with a later epoch.
         cluster.restart_node("keeper-0")
         cluster.wait_until_healthy()
-        with cluster.keep_killed(*cluster.list_node_names("keeper")):
+        # keeper-2 is killed first. Otherwise a failover could make it one of two members, and nothing would be lost.
+        with cluster.keep_killed("keeper-2", "keeper-1", "keeper-0"):
             for name in ("keeper-0", "keeper-1"):
                 cluster.wipe_node(name)
         reopen_partitions(cluster)
