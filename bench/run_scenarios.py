@@ -20,6 +20,11 @@ SCENARIOS = {
     " --processes 17 --follower-processes 2 --threads 1 --pin --append-timeout 3s",
     "bulk": f"run_local.py --keepers 8 --mergers 4 {BULK_TRAFFIC} {PEAK_LOAD}",
     "hot": "run_local.py --keepers 12 --mergers 4 --rate 10000 --hot-rate 200000 --duration 15s --threads 12",
+    "steps": "run_local.py --keepers 6 --mergers 2 --writers 8000 --step-ranks 1000 --rate 46000 --stories 100"
+    " --warmup 6s --duration 12s --processes 8 --threads 1",
+    "campaign": "run_local.py --keepers 8 --mergers 3 --writers 4000 --readers 2000 --stories 2000 --rate 50000"
+    " --ramp-rate 100000 --ramp-duration 2s --story-creation-rate 200 --restarting-agents 2000 --warmup 15s"
+    " --duration 8s --processes 10 --threads 1",
     "stories": "run_local.py --keepers 6 --rate 10000 --idle-stories 20000 --story-creation-rate 200 --duration 20s",
     "valkey-fleet": f"run_peer.py valkey {FLEET_TRAFFIC} {PEAK_LOAD}",
     "valkey-bulk": f"run_peer.py valkey {BULK_TRAFFIC} {PEAK_LOAD}",
@@ -37,6 +42,7 @@ COLUMNS = {
     "worst_p99_us": ("worst", 1000),
     "worst_freeze_us": ("freeze", 1000),
     "first_append_p99_us": ("first", 1000),
+    "catch_up_max_us": ("catch-up", 1000),
     "idle_replay_p99_us": ("idle", 1000),
     "send_delay_p99_us": ("late", 1000),
     "events_per_server_cpu_second": ("k/cpu", 1000),

@@ -32,17 +32,13 @@ void ArrivalProcess::draw_next_time() {
 }
 
 void ArrivalProcess::deliver_due_arrivals() {
-  constexpr int kMaxArrivalsPerIteration = 1024;  // Lets a loop that is behind schedule still process replies.
   const Duration now = context_.get_time();
   for (int count = 0; count < kMaxArrivalsPerIteration && next_time_ <= now && !is_finished(); ++count) {
     on_arrival_(next_time_);
     draw_next_time();
   }
   if (is_finished()) return;
-  // A wake-up costs more than an append. The delay counts towards the measured latencies.
-  constexpr Duration kMinWakeUpInterval = 250us;
-  timer_->start(context_.get_delay_until(next_time_ <= now ? now : std::max(next_time_, now + kMinWakeUpInterval)),
-                [this] { deliver_due_arrivals(); });
+  timer_->start(context_.get_delay_until(choose_wake_up_time(next_time_, now)), [this] { deliver_due_arrivals(); });
 }
 
 }  // namespace storylog::bench

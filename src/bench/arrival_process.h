@@ -7,6 +7,13 @@
 
 namespace storylog::bench {
 
+constexpr int kMaxArrivalsPerIteration = 1024;  // Lets a loop that is behind schedule still process replies.
+
+// A wake-up costs more than an append, so wake-ups are 250 µs apart. The delay counts towards the measured latencies.
+inline Duration choose_wake_up_time(Duration due_time, Duration now) {
+  return due_time <= now ? now : std::max<Duration>(due_time, now + 250us);
+}
+
 // An open-loop Poisson process, from the start to the end of the load. Its schedule never waits for the system
 // under test or for the event loop: late arrivals are delivered with the time at which they were due.
 class ArrivalProcess {

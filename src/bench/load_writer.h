@@ -23,6 +23,7 @@ class LoadWriter {
   // Appends Workload::batch_size events to one story. Latencies count from `send_time`.
   void append_batch(Duration send_time);
 
+  uint32_t get_writer_index() const { return writer_index_; }
   // Excludes duplicates.
   size_t get_pending_count() const { return pending_count_; }
   bool is_idle() const { return pending_count_ == 0 && !sender_.has_pending_duplicates(); }

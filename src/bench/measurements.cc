@@ -83,6 +83,7 @@ void Measurements::add_measurements(const Measurements& other) {
   send_delay.add_histogram(other.send_delay);
   first_append_latency.add_histogram(other.first_append_latency);
   idle_replay_latency.add_histogram(other.idle_replay_latency);
+  catch_up_latency.add_histogram(other.catch_up_latency);
   combine_map(stories, other.stories);
   duplicate_latency.add_histogram(other.duplicate_latency);
   checked_duplicate_count += other.checked_duplicate_count;

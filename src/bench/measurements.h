@@ -69,6 +69,7 @@ struct Measurements {
   LatencyHistogram first_append_latency;
   LatencyHistogram idle_replay_latency;
   LatencyHistogram duplicate_latency;
+  LatencyHistogram catch_up_latency;  // Of a restarting agent's whole replay.
   std::map<uint32_t, StoryMeasurements> stories;
   std::vector<IntervalMeasurements> timeline;
   std::vector<IntervalMeasurements> phases;      // One for each of Workload::phases.
@@ -86,7 +87,7 @@ struct Measurements {
   STORYLOG_FIELDS((1, acknowledgement_latency), (2, send_delay), (3, first_append_latency), (4, idle_replay_latency),
                   (5, stories), (6, timeline), (7, error_counts), (8, usage_by_role), (9, repeated_replay_count),
                   (10, clock_error_bound), (11, violation_count), (12, violations), (13, duplicate_latency),
-                  (14, phases), (15, checked_duplicate_count))
+                  (14, phases), (15, checked_duplicate_count), (16, catch_up_latency))
 };
 
 // The content of a result file.

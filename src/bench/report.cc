@@ -142,6 +142,7 @@ json::object make_summary(const Workload& workload, const Measurements& measurem
   add_latency(report, "duplicate_ack", measurements.duplicate_latency);
   add_latency(report, "first_append", measurements.first_append_latency);
   add_latency(report, "idle_replay", measurements.idle_replay_latency);
+  add_latency(report, "catch_up", measurements.catch_up_latency);
   add_latency(report, "send_delay", measurements.send_delay);
   // A latency is the difference of two clock readings.
   report["clock_error_bound_us"] = count_microseconds(2 * measurements.clock_error_bound);

@@ -60,7 +60,8 @@ class Worker {
     const Workload& workload = context_.workload;
     const double initial_rate = workload.rate * (1.0 * workload.writer_count / workload.count_initial_writers());
     add_writer_group(target, assignment, 0,
-                     {workload.writer_count, initial_rate, workload.ramp, workload.is_saturating, max_pending_count});
+                     {workload.writer_count, initial_rate, workload.ramp, workload.is_saturating, max_pending_count,
+                      workload.step_rank_count > 0});
     if (!workload.has_hot_story()) return;
     add_writer_group(
         target, assignment, workload.writer_count,

@@ -44,6 +44,8 @@ std::vector<OptionRange> list_option_ranges(const Workload& workload) {
           OptionRange("--hot-filtered-followers", workload.hot_filtered_follower_count, 0, kMaxCount),
           OptionRange("--idle-stories", workload.idle_story_count, 0, kMaxCount),
           OptionRange("--story-creation-rate", workload.story_creation_rate, 0, kMaxCount),
+          OptionRange("--step-ranks", workload.step_rank_count, 0, kMaxCount),
+          OptionRange("--restarting-agents", workload.restarting_agent_count, 0, kMaxCount),
           OptionRange("--replayers", workload.replayer_count, 0, kMaxCount)};
 }
 
@@ -83,6 +85,15 @@ Result<void> validate_workload(const Workload& workload) {
   }
   if (workload.duration < 1s || workload.duration > 24h) {
     return make_error(ErrorCode::kInvalidArgument, "--duration={} must be between 1s and 24h", workload.duration);
+  }
+  if (workload.step_rank_count > 0 && (workload.is_saturating || workload.ramp.rate > 0 || workload.rate < 1)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "--step-ranks={} requires a --rate of at least 1, without --saturate or --ramp-rate",
+                      workload.step_rank_count);
+  }
+  if (workload.restarting_agent_count > 0 && workload.agent_restart_time >= workload.duration) {
+    return make_error(ErrorCode::kInvalidArgument, "--agent-restart-time={} must be before --duration={}",
+                      workload.agent_restart_time, workload.duration);
   }
   uint64_t min_start_second = 0;
   for (const Phase& phase : workload.phases) {

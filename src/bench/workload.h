@@ -56,6 +56,8 @@ struct Workload {
   uint64_t batch_size = 1;       // Events that a writer appends at once.
   bool is_saturating = false;    // Replaces the rates with a closed loop of `pipeline_depth` events per writer.
   uint64_t pipeline_depth = 1;
+  uint64_t step_rank_count = 0;  // Unless zero, the writers of the Zipf stories follow a StepSchedule.
+  Duration step_spread = 10ms;
   IdKind id_kind = IdKind::kUuid;
   double duplicate_share = 0.001;  // Additional appends of acknowledged events, per event with a caller-chosen id.
   uint64_t payload_bytes = 1024;
@@ -71,6 +73,8 @@ struct Workload {
   uint64_t followed_idle_story_count = 100;  // An upper limit.
   double story_creation_rate = 0;
   uint64_t replayer_count = 0;
+  uint64_t restarting_agent_count = 0;  // New clients, each of which replays one Zipf story at `agent_restart_time`.
+  Duration agent_restart_time{};        // After the warm-up.
 
   bool has_hot_story() const { return hot_ramp.rate > 0; }
   // In a campaign, the writers move to new stories one by one during the ramp. Those of the hot story share the
@@ -101,7 +105,8 @@ struct Workload {
                   (22, hot_writer_count), (23, hot_follower_count), (24, hot_filtered_follower_count),
                   (25, idle_story_count), (26, followed_idle_story_count), (27, story_creation_rate),
                   (28, replayer_count), (29, follower_process_count), (30, phases), (31, ramps_existing_stories),
-                  (32, creates_stories), (33, duplicate_share))
+                  (32, creates_stories), (33, duplicate_share), (34, step_rank_count), (35, step_spread),
+                  (36, restarting_agent_count), (37, agent_restart_time))
 };
 
 // The error message names the command-line option.

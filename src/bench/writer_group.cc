@@ -31,19 +31,29 @@ void WriterGroup::start_run() {
     });
     return;
   }
+  if (options_.has_steps) return start_steps();
   const double scale =
       static_cast<double>(writers_.size()) / options_.total_writer_count / context_.workload.batch_size;
-  arrivals_.emplace(context_, options_.initial_rate, options_.ramp, scale,
-                    [this](Duration due_time) { handle_arrival(due_time); });
+  arrivals_.emplace(context_, options_.initial_rate, options_.ramp, scale, [this](Duration due_time) {
+    handle_arrival(writers_[context_.random.generate_index(writers_.size())], due_time);
+  });
+}
+
+void WriterGroup::start_steps() {
+  std::vector<uint32_t> writer_indexes;
+  for (const LoadWriter& writer : writers_) writer_indexes.push_back(writer.get_writer_index());
+  const auto events_per_step = static_cast<double>(options_.total_writer_count * context_.workload.batch_size);
+  const Duration step_interval = std::chrono::ceil<Duration>(1s * (events_per_step / options_.initial_rate));
+  steps_.emplace(context_, std::move(writer_indexes), step_interval,
+                 [this](size_t position, Duration due_time) { handle_arrival(writers_[position], due_time); });
 }
 
 bool WriterGroup::is_finished() {
-  return (!arrivals_ || arrivals_->is_finished()) && !duplicate_sender_.has_pending_duplicates() &&
-         std::ranges::all_of(writers_, &LoadWriter::is_idle);
+  return (!arrivals_ || arrivals_->is_finished()) && (!steps_ || steps_->is_finished()) &&
+         !duplicate_sender_.has_pending_duplicates() && std::ranges::all_of(writers_, &LoadWriter::is_idle);
 }
 
-void WriterGroup::handle_arrival(Duration due_time) {
-  LoadWriter& writer = writers_[context_.random.generate_index(writers_.size())];
+void WriterGroup::handle_arrival(LoadWriter& writer, Duration due_time) {
   const Duration now = context_.get_time();
   count_offered_batch(due_time);
   context_.record_latency(&Measurements::send_delay, due_time);

@@ -5,6 +5,7 @@
 
 #include "bench/arrival_process.h"
 #include "bench/load_writer.h"
+#include "bench/step_schedule.h"
 
 namespace storylog::bench {
 
@@ -14,6 +15,7 @@ struct WriterGroupOptions {
   RateRamp ramp;
   bool is_saturating = false;
   size_t max_pending_count = 0;  // Per writer. An open loop counts further events as skipped.
+  bool has_steps = false;        // Replaces the Poisson process with a StepSchedule at `initial_rate`.
 };
 
 // One thread's share of a set of writers, and the schedule of their appends.
@@ -29,7 +31,8 @@ class WriterGroup final : public Activity {
   bool is_finished() override;
 
  private:
-  void handle_arrival(Duration due_time);
+  void start_steps();
+  void handle_arrival(LoadWriter& writer, Duration due_time);
   void fill_pipeline(LoadWriter& writer);
   void count_offered_batch(Duration due_time);
 
@@ -39,6 +42,7 @@ class WriterGroup final : public Activity {
   EventSender duplicate_sender_;
   std::deque<LoadWriter> writers_;
   std::optional<ArrivalProcess> arrivals_;
+  std::optional<StepSchedule> steps_;
 };
 
 }  // namespace storylog::bench

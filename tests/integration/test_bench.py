@@ -170,3 +170,11 @@ def test_peer_script_verifies_the_same_load(peer, flags, tmp_path):
     options = ["--shards=2", "--batch-size=4", "--events-per-message=3", *flags]
     summary = run_script("peer", peer, *SHORT_RUN, *options, temporary_directory=tmp_path)[-1]
     assert summary["events_checked_by_digest"] == 2 * summary["offered_per_second"]
+
+
+def test_steps_keep_the_rate_while_restarted_agents_catch_up(shared_cluster):
+    traffic = ["--step-ranks=5", "--restarting-agents=3", "--agent-restart-time=1s"]
+    summary = shared_cluster.run_client_command("bench", *SHORT_RUN, *traffic, "--chronicle=bench-steps").record
+    assert summary["offered_per_second"] == pytest.approx(1000, rel=0.05)
+    assert (summary["error_count"], summary["violation_count"]) == (0, 0)
+    assert summary["catch_up_max_us"] > 0

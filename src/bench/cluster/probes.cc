@@ -159,12 +159,34 @@ class RepeatedReplayProbe final : public Probe {
   size_t seen_range_count_ = 0;
 };
 
+// An agent that starts without connections or cached layouts, and replays the story that it steers from its start.
+class RestartingAgentProbe final : public Probe {
+ public:
+  RestartingAgentProbe(ThreadContext& context, const std::vector<Address>& coordinators, uint32_t agent_index)
+      : Probe(context, coordinators),
+        path_(context.workload.get_story_path(agent_index % context.workload.story_count)) {}
+
+  void start_run() override {
+    const Duration restart_time = context_.run.get_measurement_start() + context_.workload.agent_restart_time;
+    session_.schedule_task(context_.get_delay_until(restart_time), [this, restart_time] {
+      replay_story(path_, {}, [this, restart_time](const ReplayOutcome* outcome) {
+        if (outcome != nullptr) context_.record_latency(&Measurements::catch_up_latency, restart_time);
+      });
+    });
+  }
+
+ private:
+  const std::string path_;
+};
+
 }  // namespace
 
 ActivityList create_cluster_probes(ThreadContext& context, const std::vector<Address>& coordinators,
                                    const ThreadAssignment& assignment) {
   ActivityList probes(assignment.list_indexes(context.workload.replayer_count).size());
   for (auto& probe : probes) probe = std::make_unique<RepeatedReplayProbe>(context, coordinators);
+  for (const uint32_t agent_index : assignment.list_indexes(context.workload.restarting_agent_count))
+    probes.push_back(std::make_unique<RestartingAgentProbe>(context, coordinators, agent_index));
   probes.push_back(std::make_unique<IdleStoryProbe>(context, coordinators, assignment));
   probes.push_back(std::make_unique<StoryCreationProbe>(context, coordinators, assignment.get_share()));
   return probes;

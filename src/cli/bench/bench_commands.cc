@@ -147,6 +147,9 @@ void add_cluster_options(Command& command, LoadArguments& arguments) {
   command.add_option("--followed-idle-stories", workload.followed_idle_story_count, "Follow at most this many of them");
   command.add_option("--story-creation-rate", workload.story_creation_rate, "First appends to new stories per second");
   command.add_option("--replayers", workload.replayer_count, "Readers that replay old ranges and compare digests");
+  command.add_option("--restarting-agents", workload.restarting_agent_count,
+                     "New clients that start together, and each replay one Zipf story from its start");
+  command.add_option("--agent-restart-time", workload.agent_restart_time, "When they start, after the warm-up");
   command.add_option("--process-count", workload.process_count, "Processes that share this workload");
   command.add_option("--follower-processes", workload.follower_process_count,
                      "The last processes each run only one follower of the hot story or a busiest story");

@@ -119,6 +119,9 @@ void add_load_options(Command& command, LoadArguments& arguments) {
   command.add_option("--batch-size", arguments.batch_size, "Events appended at once; overrides the shape");
   command.add_option("--pipeline-depth", arguments.pipeline_depth,
                      "Pending events per writer with --saturate; 1 batch for fleet, 32 for bulk");
+  command.add_option("--step-ranks", workload.step_rank_count,
+                     "Writers per job, which all append at each of its steps; 0 for independent writers");
+  command.add_option("--step-spread", workload.step_spread, "Time within which the writers of a job append");
   command.add_option("--readers", workload.reader_count, "Independent readers, which together follow every story");
   command.add_option("--stories", workload.story_count, "Stories with Zipf-distributed traffic");
   command.add_option("--zipf-exponent", workload.zipf_exponent, "Skew of the stories' rates; 0 is uniform");

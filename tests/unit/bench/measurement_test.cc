@@ -3,6 +3,7 @@
 #include "bench/arrival_process.h"
 #include "bench/cluster/reference_clock_monitor.h"
 #include "bench/runner.h"
+#include "bench/step_schedule.h"
 #include "simulator/simulator.h"
 
 namespace storylog::bench {
@@ -62,6 +63,36 @@ TEST(ArrivalProcess, FollowsRampAndKeepsScheduleThroughPause) {
   EXPECT_NEAR(counts[1], 15'000, 500);
   EXPECT_NEAR(counts[2], 25'000, 700);
   EXPECT_GT(max_delay, 900ms);
+}
+
+TEST(StepSchedule, RanksOfOneJobAppendTogetherOnAllThreads) {
+  Simulator simulator(1);
+  SimulatedProcess& process = simulator.start_process("host");
+  const Workload workload{.warmup = 0s, .duration = 2s, .step_rank_count = 4};
+  RunState run(workload, 2);
+  ThreadContext even_context(process, run);
+  ThreadContext odd_context(process, run);
+  run.load_start = even_context.get_time();
+  std::vector<std::vector<Duration>> times_by_writer(8);
+  const StepSchedule even_steps(even_context, {0, 2, 4, 6}, 100ms, [&](size_t position, Duration due_time) {
+    times_by_writer[2 * position].push_back(due_time);
+  });
+  const StepSchedule odd_steps(odd_context, {1, 3, 5, 7}, 100ms, [&](size_t position, Duration due_time) {
+    times_by_writer[2 * position + 1].push_back(due_time);
+  });
+  simulator.run_for(3s);
+  EXPECT_TRUE(even_steps.is_finished() && odd_steps.is_finished());
+  // The last step can end after the load.
+  ASSERT_THAT(times_by_writer, testing::Each(testing::SizeIs(testing::AnyOf(19, 20))));
+  int shared_step_count = 0;
+  for (size_t step = 0; step < 19; ++step) {
+    const auto get_distance = [&](size_t writer, size_t other) {
+      return std::chrono::abs(times_by_writer[writer][step] - times_by_writer[other][step]);
+    };
+    for (size_t writer = 0; writer < 8; ++writer) EXPECT_LT(get_distance(writer, writer / 4 * 4), 10ms);
+    shared_step_count += get_distance(0, 4) < 10ms ? 1 : 0;
+  }
+  EXPECT_LT(shared_step_count, 10);
 }
 
 TEST(ClockOffsetEstimator, PrefersShortRoundTripsUntilTheyAge) {
