@@ -59,6 +59,7 @@ void Replica::update_role() {
 }
 
 void Replica::finish_reconfiguration() {
+  const std::string step_durations = reconfiguration_->get_step_durations();
   auto leader = std::exchange(reconfiguration_, nullptr)->take_result();
   failure_detector_.postpone_next_attempt();
   // The next attempt may be due before the next tick.
@@ -68,8 +69,8 @@ void Replica::finish_reconfiguration() {
     STORYLOG_CHECK(!leader_, "partition={} would lead two epochs", state_.partition);
     leader_ = std::move(*leader);
     const EpochRecord& epoch = leader_->get_epoch();
-    STORYLOG_LOG(kInfo, "partition={} leads epoch={} with {} members from base_index={}", state_.partition,
-                 epoch.number, epoch.members.size(), epoch.base_index);
+    STORYLOG_LOG(kInfo, "partition={} leads epoch={} with {} members from base_index={} after {}", state_.partition,
+                 epoch.number, epoch.members.size(), epoch.base_index, step_durations);
     leader_->update_commit_index();
   } else if (leader.error().code == ErrorCode::kDataLoss) {
     constexpr Duration kDataLossRetryDelay = 10s;

@@ -1,6 +1,7 @@
 #include "replication/failover/reconfiguration.h"
 
 #include <algorithm>
+#include <array>
 
 #include "core/coverage.h"
 #include "core/logging.h"
@@ -87,10 +88,18 @@ Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, const S
       state.schedule_update);
 }
 
+std::string_view Reconfiguration::get_step_name() const {
+  static constexpr std::array kNames = {"probe",   "claim",      "fence",  "fetch",
+                                        "salvage", "carry_over", "record", "activate"};
+  return kNames.at(static_cast<size_t>(step_));
+}
+
 void Reconfiguration::enter_step(Step step) {
   STORYLOG_CHECK(step > step_, "step {} follows step {}", static_cast<int>(step), static_cast<int>(step_));
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  step_durations_ += fmt::format("{}{}={}ms", step_durations_.empty() ? "" : " ", get_step_name(),
+                                 (now - std::exchange(step_start_time_, now)) / 1ms);
   step_ = step;
-  step_start_time_ = state_.context.get_monotonic_time();
   scope_.cancel_callbacks();
   state_.schedule_update();
 }
@@ -126,7 +135,7 @@ void Reconfiguration::advance_steps() {
     timeout = std::max(kMinSlowStepTimeout, 3 * claim_duration_);
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
   if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
-    return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
+    return abandon_attempt(fmt::format("step {} timed out", get_step_name()));
   }
   if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
   if (step_ == Step::kFetch) evaluate_fetch();

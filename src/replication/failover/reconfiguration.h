@@ -45,6 +45,9 @@ class Reconfiguration {
   bool has_claim() const { return step_ > Step::kClaim && step_ < Step::kFinished; }
   bool is_finished() const { return step_ == Step::kFinished; }
 
+  // Lists the steps that have ended, such as "probe=20ms claim=3ms".
+  const std::string& get_step_durations() const { return step_durations_; }
+
   // Requires is_finished(). Returns the leader of the activated epoch, or why the attempt ended: kDataLoss, or
   // kUnavailable if another attempt may succeed or none is needed.
   Result<std::unique_ptr<Leader>> take_result();
@@ -54,6 +57,8 @@ class Reconfiguration {
 
   enum class AddressTest { kNotStarted, kUnconfirmed, kPassed };
 
+  // Requires !is_finished().
+  std::string_view get_step_name() const;
   void enter_step(Step step);
   void fail_attempt(Error error);
   void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
@@ -105,6 +110,7 @@ class Reconfiguration {
   size_t recorded_count_ = 0;
   Step step_ = Step::kProbe;
   MonotonicTime step_start_time_;
+  std::string step_durations_;
   Duration claim_duration_{};
   EpochRecord epoch_;
   CarryOverPlan plan_;
