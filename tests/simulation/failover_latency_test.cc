@@ -133,8 +133,7 @@ TEST_P(FailoverLatencyTest, LeaderThatOnlyClientsReach) {
     simulator_.get_network().cut_link(kKeeper, peer);
     simulator_.get_network().cut_link(peer, kKeeper);
   }
-  // The leader may send an idle reader its last progress up to 80 ms after the cut.
-  EXPECT_LE(measure_time_to_final(4s), 230);
+  EXPECT_LE(measure_time_to_final(4s), 150);
 }
 
 TEST_P(FailoverLatencyTest, LeaderWithIncomingLoss) { expect_routing_around({.incoming_loss_probability = 0.3}); }

@@ -12,6 +12,9 @@ namespace {
 // about the time at which a silent leader's successor commits.
 constexpr Duration kMinHedgeDelay = 90ms;
 constexpr Duration kHedgeDelay = 140ms;
+// A leader that is cut off from its followers still sends its last progress, as late as an idle update is due. The
+// unusual age of that update counts towards the hedge delay, up to this limit.
+constexpr Duration kMaxExcessUpdateAge = kIdleUpdateInterval;
 constexpr Duration kUpdateGapDecayTime = 5s;
 // A keeper's time for a subscription, with a margin. Hedging a large feed too early would add to an overload.
 constexpr Duration kHedgeDelayPerSubscription = 5us;
@@ -19,6 +22,11 @@ constexpr Duration kMinStallDuration = 100ms;
 constexpr Duration kMaxSilence = 1s;
 constexpr Duration kCallTimeout = 24h;
 static_assert(kMinStallDuration < kStalledUpdateInterval && kStalledUpdateInterval < kHedgeDelay);
+static_assert(kMaxExcessUpdateAge < kMinHedgeDelay);
+
+Duration decay_peak(Duration peak, Duration elapsed) {
+  return peak - peak * elapsed.count() / kUpdateGapDecayTime.count();
+}
 
 }  // namespace
 
@@ -42,6 +50,8 @@ uint64_t PartitionFeed::add_subscription(SubscriptionTable::Subscriber& subscrib
                           std::max(context.get_parameters().timeout / 2, 2 * kHedgeDelay));
   if (!call_.is_active()) {
     peak_update_gap_ = kHedgeDelay * 2 / 3;
+    peak_update_age_ = kIdleUpdateInterval / 2;
+    excess_update_age_ = {};
     progress_time_ = update_time_ = session_.get_runtime().get_monotonic_time();
     start_call();
   }
@@ -77,7 +87,7 @@ void PartitionFeed::close_feeds(const std::function<bool(uint64_t, const Replica
 void PartitionFeed::start_call() {
   for (auto& [id, feed] : feeds_) feed.is_attempt = false;
   const auto subscription_count = static_cast<int64_t>(table_.get_subscription_count());
-  const Duration hedge_delay = std::clamp(peak_update_gap_ * 3 / 2, kMinHedgeDelay, kHedgeDelay);
+  const Duration hedge_delay = std::clamp(peak_update_gap_ * 3 / 2, kMinHedgeDelay, kHedgeDelay) - excess_update_age_;
   call_.start_call(hedge_delay + subscription_count * kHedgeDelayPerSubscription, kCallTimeout, max_silence_);
 }
 
@@ -123,12 +133,19 @@ bool PartitionFeed::take_change(FeedChange& change) {
   return true;
 }
 
+void PartitionFeed::record_update_times(const FeedUpdate& update) {
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  const Duration gap = std::min(now - std::exchange(update_time_, now), kHedgeDelay);
+  peak_update_gap_ = std::max(gap, decay_peak(peak_update_gap_, gap));
+  const Duration age = std::clamp<Duration>(update.cluster_time - update.partition_clock, 0ns, kHedgeDelay);
+  excess_update_age_ = std::clamp<Duration>(age - peak_update_age_, 0ns, kMaxExcessUpdateAge);
+  peak_update_age_ = std::max(age, decay_peak(peak_update_age_, gap));
+}
+
 void PartitionFeed::handle_update(FeedUpdate update, SharedBytes attachment) {
   if (update.rejection) return end_feed(update.feed, update);
   call_.observe_reply(partition_, update);
-  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
-  const Duration gap = std::min(now - std::exchange(update_time_, now), kHedgeDelay);
-  peak_update_gap_ = std::max(gap, peak_update_gap_ - peak_update_gap_ * gap.count() / kUpdateGapDecayTime.count());
+  record_update_times(update);
   for (auto& [id, feed] : feeds_) {
     if (id == update.feed || update.released.empty()) continue;
     feed.removed_ids.insert(feed.removed_ids.end(), update.released.begin(), update.released.end());

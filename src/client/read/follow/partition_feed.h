@@ -44,6 +44,7 @@ class PartitionFeed final : private HedgedCall::Handler, private FollowStream::F
   void handle_stream_failure(uint64_t feed, const Error& error) override;
 
   void start_call();
+  void record_update_times(const FeedUpdate& update);
   bool is_stalled() const;
   SubscriptionTable::Demand compute_demand() const;
   void send_demand(const SubscriptionTable::Demand& demand);
@@ -62,6 +63,9 @@ class PartitionFeed final : private HedgedCall::Handler, private FollowStream::F
   MonotonicTime progress_time_;
   MonotonicTime update_time_;
   Duration peak_update_gap_{};
+  // An update's age is the time from its partition clock to its sending.
+  Duration peak_update_age_{};
+  Duration excess_update_age_{};  // By how much the last update's age exceeded the peak.
   Duration max_silence_{};  // After it, the reads ask the replicas themselves, to get an error within their timeouts.
 };
 
