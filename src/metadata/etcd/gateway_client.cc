@@ -31,6 +31,7 @@ constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
 constexpr Duration kUrgentProbeInterval = 50ms;
+constexpr Duration kElectionProbeRetryDelay = 15ms;
 constexpr Duration kFailureLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
 constexpr size_t kMaxQueuedRequestCount = 32768;
@@ -43,7 +44,12 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   bool is_authentication() const { return target == kAuthenticationTarget; }
 
+  bool has_pending_attempt() const {
+    return std::ranges::any_of(attempts, [](const auto& attempt) { return attempt != nullptr; });
+  }
+
   Duration get_hedge_delay() const {
+    if (is_election_probe) return RetryPolicy::kNever;
     if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
     return is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay;
   }
@@ -52,12 +58,12 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     call.start_call({.timeout = deadline - client.runtime_.get_monotonic_time(),
                      .hedge_delay = get_hedge_delay(),
                      .repeats_pending_attempts = true,
-                     .max_base_delay = kRetryDelay});
+                     .max_base_delay = is_election_probe ? kElectionProbeRetryDelay : kRetryDelay});
   }
 
   std::vector<NodeEndpoint> list_nodes() override {
     if (client.is_authenticating_ && !is_authentication()) return {};
-    if (!first_member.empty() && attempts.empty()) return {{first_member, first_member}};
+    if (!first_member.empty() && (attempts.empty() || is_election_probe)) return {{first_member, first_member}};
     return client.members_;
   }
 
@@ -69,6 +75,11 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   }
 
   void send_attempt(const NodeEndpoint& member) override {
+    if (has_pending_attempt() && !is_authentication() && !is_urgent_probe) {
+      for (const Address& address : {last_member, member.address})
+        client.runtime_.post_task(
+            client.scope_.bind(std::bind_front(&GatewayClient::probe_election, &client, address)));
+    }
     last_member = member.address;
     attempt_start_times.push_back(client.runtime_.get_monotonic_time());
     attempts.push_back(client.acquire_connection(member.address));
@@ -91,8 +102,11 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     if (reply && !is_authentication()) client.record_latency(attempt_start_times[attempt_index]);
     if (!callback) return client.expired_request_.clear();
     if (reply) {
-      client.observe_term(*reply);
+      const bool has_new_leader = client.observe_term(*reply);
       client.reply_times_[member] = client.runtime_.get_monotonic_time();
+      // The members that have reported the election are suspect, unlike a silent previous leader.
+      if (has_new_leader) client.health_.clear_suspicion(member);
+      if (is_election_probe && !has_new_leader) return finish_request(std::move(*reply));
       if (is_urgent_probe && member == first_member) return finish_request(std::move(*reply));
       if (is_urgent_probe && attempts.front()) {
         client.runtime_.post_task(
@@ -117,7 +131,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     }
     const Duration retry_delay = is_authentication() ? kAuthenticationRetryDelay : kRetryDelay;
     call.report_failure(member, {ErrorCode::kUnavailable, message},
-                        attempts.size() < client.members_.size() ? 0ms : retry_delay);
+                        is_election_probe || attempts.size() < client.members_.size() ? 0ms : retry_delay);
   }
 
   void handle_call_failure(const Error& error) override {
@@ -158,6 +172,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   bool has_timed_out = false;
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
+  bool is_election_probe = false;
   RetriedCall call{client.runtime_, *this, &client.health_};
 };
 
@@ -251,6 +266,19 @@ void GatewayClient::probe_used_members() {
   }
 }
 
+// A member fails a pending linearizable read as soon as it has a new leader, whereas it leaves a write that it has
+// forwarded to the previous one unanswered. The repeated read then reveals the term, long before the write's next
+// hedge.
+void GatewayClient::probe_election(const Address& member) {
+  if (!election_probe_members_.insert(member).second) return;
+  Request& request = active_requests_.emplace_front(
+      *this, kRangeOperation.target, serialize_request(MessageCodec(options_.key_prefix).encode_get_request("")),
+      [this, member](const Result<json::object>& /*reply*/) { election_probe_members_.erase(member); });
+  request.first_member = member;
+  request.is_election_probe = true;
+  request.start_call();
+}
+
 void GatewayClient::handle_silence(const Address& member) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   const Duration timeout = silence_timeout_.get_timeout(now);
@@ -265,15 +293,17 @@ void GatewayClient::handle_silence(const Address& member) {
 }
 
 // A request that a member has forwarded to the previous leader is never answered.
-void GatewayClient::observe_term(const json::object& reply) {
+bool GatewayClient::observe_term(const json::object& reply) {
   const uint64_t term = decode_raft_term(reply);
-  if (term > raft_term_ && std::exchange(raft_term_, term) != 0)
-    runtime_.post_task(scope_.bind([this] { restart_active_requests(); }));
+  if (term <= raft_term_ || std::exchange(raft_term_, term) == 0) return false;
+  runtime_.post_task(scope_.bind([this] { restart_active_requests(); }));
+  return true;
 }
 
 void GatewayClient::restart_active_requests(const Address& member) {
   for (Request& request : active_requests_) {
-    if (request.is_authentication() || (!member.empty() && request.last_member != member)) continue;
+    if (request.is_authentication() || request.is_election_probe || (!member.empty() && request.last_member != member))
+      continue;
     request.attempts.clear();
     request.attempt_start_times.clear();
     request.start_call();

@@ -61,8 +61,10 @@ class GatewayClient {
   void prepare_idle_connections();
   void probe_assigned_member();
   void probe_used_members();
+  void probe_election(const Address& member);
   void handle_silence(const Address& member);
-  void observe_term(const json::object& reply);
+  // Returns whether `reply` reveals an election.
+  bool observe_term(const json::object& reply);
   // Restarts the requests that wait for `member`, or all if it is empty.
   void restart_active_requests(const Address& member = {});
 
@@ -87,7 +89,8 @@ class GatewayClient {
   MonotonicTime next_authentication_time_;
   std::string authentication_failure_;  // Empty if the last authentication succeeded.
   std::vector<std::weak_ptr<MemberObserver>> observers_;
-  std::set<Address> probed_members_;  // Those with a pending urgent probe.
+  std::set<Address> probed_members_;          // Those with a pending urgent probe.
+  std::set<Address> election_probe_members_;  // Those with a pending election probe.
   std::map<Address, MonotonicTime> reply_times_;
   SilenceTimeout silence_timeout_;
   uint64_t raft_term_ = 0;

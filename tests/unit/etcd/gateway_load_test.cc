@@ -56,8 +56,12 @@ struct FakeMember {
     if (!token.empty() && request.find("Authorization: " + token) == std::string::npos) {
       return send_reply(connection, 401, {{"code", 16}, {"message", "etcdserver: invalid auth token"}});
     }
+    if (has_silent_leader) {
+      if (request.find(etcd::kRangeOperation.target) != std::string::npos) pending_reads.push_back(&connection);
+      return;
+    }
     const json::object range = json::parse(request.substr(request.find('{'))).as_object();
-    json::object reply{{"header", {{"revision", "1"}}}, {"kvs", json::array()}};
+    json::object reply{{"header", {{"revision", "1"}, {"raft_term", std::to_string(term)}}}, {"kvs", json::array()}};
     if (range.contains("range_end")) {
       auto key = keys.lower_bound(*decode_base64(range.at("key").as_string()));
       const auto end = keys.lower_bound(*decode_base64(range.at("range_end").as_string()));
@@ -71,6 +75,14 @@ struct FakeMember {
     if (reply_delay == 0s) return send_reply(connection, 200, reply);
     delayed_replies.emplace(runtime.get_monotonic_time() + reply_delay,
                             [&connection, reply] { send_reply(connection, 200, reply); });
+  }
+
+  // As in etcd, the pending reads fail, and the transactions that went to the previous leader stay unanswered.
+  void finish_election() {
+    has_silent_leader = false;
+    ++term;
+    for (Connection* connection : std::exchange(pending_reads, {}))
+      send_reply(*connection, 503, {{"code", 14}, {"message", "etcdserver: leader changed"}});
   }
 
   void send_due_replies() {
@@ -88,6 +100,9 @@ struct FakeMember {
 
   std::set<std::string> keys;
   std::string token;  // Empty without authentication.
+  uint64_t term = 1;
+  bool has_silent_leader = false;
+  std::vector<Connection*> pending_reads;
   bool isolates_new_connections = false;
   std::set<Connection*> isolated_connections;  // They reach a member of the same host name that has no leader.
   size_t range_request_count = 0;
@@ -186,6 +201,30 @@ TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
   EXPECT_EQ(failover_count, 1U);
   for (int pause_index = 0; pause_index < 12; ++pause_index) pause_used_member(300ms);
   EXPECT_EQ(failover_count, 2U);
+}
+
+TEST_F(GatewayLoadTest, RepeatsATransactionRightAfterAnElection) {
+  SimulatedProcess& leader_process = simulator_.start_process("leader");
+  leader_process.emplace<FakeMember>(leader_process, "leader:1");
+  SimulatedProcess& process = simulator_.start_process("client");
+  auto& client = process.emplace<etcd::GatewayClient>(process, process.get_network(),
+                                                      EtcdOptions{.endpoints = {"member:1", "leader:1"}});
+  const auto send_transaction = [&] {
+    client.send_request(etcd::kTransactionOperation.target, etcd::serialize_request({}),
+                        [this](const Result<json::object>& reply) { success_count_ += reply ? 1 : 0; });
+  };
+  send_transaction();
+  simulator_.run_for(1s);
+  leader_process.pause();
+  for (const Duration election_duration : {320ms, 450ms, 650ms}) {
+    const size_t expected_count = success_count_ + 1;
+    member_.has_silent_leader = true;
+    send_transaction();
+    simulator_.run_for(election_duration);
+    member_.finish_election();
+    EXPECT_TRUE(simulator_.run_until([&] { return success_count_ == expected_count; }, 20ms));
+    simulator_.run_for(10s);
+  }
 }
 
 TEST_F(GatewayLoadTest, ClientsThatAuthenticateTogetherCauseOnePasswordCheckEach) {
