@@ -252,7 +252,8 @@ void Replica::handle_replicate(const ReplicateRequest& request, const SharedByte
 
 ProbeReply Replica::handle_probe(const ProbeRequest& request) {
   state_.key.adopt_version(request.version);
-  const bool has_leader = failure_detector_.has_working_leader() || (reconfiguration_ && reconfiguration_->has_claim());
+  const bool has_leader =
+      failure_detector_.has_working_leader() || (reconfiguration_ && reconfiguration_->has_timely_claim());
   return {state_.get_node_name(), state_.get_status(), has_leader, state_.key.get_version(), leader_ != nullptr};
 }
 

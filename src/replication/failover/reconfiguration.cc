@@ -19,7 +19,7 @@ constexpr Duration kStepTimeout = 2s;
 // Both cover a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome. The
 // client's timeout grows while etcd is slow.
 constexpr Duration kMinSlowStepTimeout = 6s;
-constexpr Duration kClaimTimeout = 40s;
+constexpr Duration kTransactionTimeout = 40s;
 constexpr Duration kSlowClaimDuration = 200ms;
 // A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
 constexpr LogIndex kMaxCandidateLag = 256;
@@ -121,6 +121,18 @@ bool Reconfiguration::holds_last_claim() const {
   return record.last_claimed_epoch == epoch_.number && record.claimant == state_.context.node.self.incarnation;
 }
 
+// Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
+Duration Reconfiguration::get_step_timeout() const {
+  const bool may_use_etcd = step_ == Step::kFence || step_ == Step::kActivate;
+  if (!may_use_etcd || claim_duration_ < kSlowClaimDuration) return kStepTimeout;
+  return std::max(kMinSlowStepTimeout, 3 * claim_duration_);
+}
+
+bool Reconfiguration::has_timely_claim() const {
+  return has_claim() &&
+         (step_ != Step::kActivate || state_.context.get_monotonic_time() - step_start_time_ <= get_step_timeout());
+}
+
 void Reconfiguration::advance_steps() {
   if (is_finished()) return;
   if (has_claim() && !holds_last_claim()) {
@@ -129,10 +141,9 @@ void Reconfiguration::advance_steps() {
   }
   if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
     return enter_step(Step::kFinished);
-  // Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
-  Duration timeout = step_ == Step::kClaim ? kClaimTimeout : kStepTimeout;
-  if (claim_duration_ >= kSlowClaimDuration && (step_ == Step::kFence || step_ == Step::kActivate))
-    timeout = std::max(kMinSlowStepTimeout, 3 * claim_duration_);
+  // An overdue activation no longer delays the other candidates, and usually still commits before their claims.
+  const bool is_transaction = step_ == Step::kClaim || step_ == Step::kActivate;
+  const Duration timeout = std::max(get_step_timeout(), is_transaction ? kTransactionTimeout : 0ns);
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
   if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
     return abandon_attempt(fmt::format("step {} timed out", get_step_name()));

@@ -43,6 +43,8 @@ class Reconfiguration {
   void advance_steps();
 
   bool has_claim() const { return step_ > Step::kClaim && step_ < Step::kFinished; }
+  // Returns whether the other candidates should wait for this attempt.
+  bool has_timely_claim() const;
   bool is_finished() const { return step_ == Step::kFinished; }
 
   // Lists the steps that have ended, such as "probe=20ms claim=3ms".
@@ -63,6 +65,8 @@ class Reconfiguration {
   void fail_attempt(Error error);
   void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
   bool holds_last_claim() const;
+  // Returns for how long the other candidates wait for the current step after the claim.
+  Duration get_step_timeout() const;
 
   bool is_return_of_slow_leader() const;
   bool may_still_be_slow() const;

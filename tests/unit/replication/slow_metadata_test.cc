@@ -1,6 +1,4 @@
 // Failovers while every transaction of the metadata store is slow, but succeeds.
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -50,14 +48,13 @@ TEST_F(SlowMetadataTest, ADeadLeaderIsReplacedIfTransactionsTakeSevenSeconds) {
   EXPECT_TRUE(wait_for_successor());
 }
 
-// See journal/bugs/slow-etcd-stalls-failover.md.
-TEST_F(SlowMetadataTest, KnownIssueAFastClaimAndASlowActivationNeedOneEpoch) {
+TEST_F(SlowMetadataTest, AFastClaimAndASlowActivationNeedOneEpoch) {
   const Epoch epoch = get_record().last_claimed_epoch;
   get_machine(0).cut_power();
   ASSERT_TRUE(simulator_.run_until([&] { return get_record().last_claimed_epoch > epoch; }, 30s));
   set_transaction_delay(4s);
   ASSERT_TRUE(wait_for_successor());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_record().last_claimed_epoch.value, epoch.value + 1), "last_claimed_epoch");
+  EXPECT_EQ(get_record().last_claimed_epoch.value, epoch.value + 1);
 }
 
 }  // namespace
