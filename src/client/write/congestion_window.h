@@ -36,14 +36,15 @@ class CongestionWindow {
     size_bytes_ = std::clamp(in_flight_bytes / 2, kMinBytes, size_bytes_);
   }
 
-  // All writers resend at once to a new leader.
+  // All writers resend at once to a new leader. A smaller window would cost most of them further round trips.
   void handle_failover() {
-    size_bytes_ = kMinBytes;
+    size_bytes_ = std::min(size_bytes_, kMaxFailoverBytes);
     min_latency_ = Duration::max();
   }
 
  private:
   static constexpr size_t kMaxBytes = 8 * kMiB;
+  static constexpr size_t kMaxFailoverBytes = 32 * kKiB;  // 160 ms of a writer with 200 events of 1 KiB a second.
   static constexpr Duration kMaxQueueDelay = 100ms;
 
   size_t size_bytes_ = 64 * kKiB;
