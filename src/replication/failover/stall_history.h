@@ -8,58 +8,71 @@
 
 namespace storylog {
 
-// Derives from the delays that a keeper has recently seen, of its own timers and of its leaders' entries, how long a
-// working leader may be silent. No I/O.
+// Derives from the delays that a keeper has seen, of its own timers and of its leaders' entries, how long a working
+// leader may be silent. No I/O.
 //
-// The result lies between three eighths of `failover_timeout` and all of it, where it starts.
+// The result lies between three eighths of `failover_timeout` and all of it, where it starts. A single delay raises it
+// for seconds. Delays that recur raise it further and for minutes, because such a machine also has much longer ones.
 class StallHistory {
  public:
   StallHistory(const ReplicationOptions& options, MonotonicTime now)
       : max_timeout_(options.failover_timeout),
         min_timeout_(std::min(std::max(max_timeout_ * 3 / 8, options.idle_interval * 15 / 8), max_timeout_)),
-        observation_end_(now + kMinObservationDuration),
-        peak_time_(now) {}
+        observation_end_(now + kMinObservationDuration) {}
 
   void record_delay(Duration delay, MonotonicTime now) {
-    // A longer stall causes a failover with any timeout. These would cause a needless one each time that they recur.
-    if (delay >= min_timeout_ * 2 / 3 && delay < 2 * max_timeout_) record_stall(now);
-    if (delay <= get_peak(now)) return;
-    peak_ = std::min(delay, max_timeout_);
-    peak_time_ = now;
+    recent_peak_.add_sample(std::min(delay, max_timeout_), now);
+    // A longer stall causes a failover with any timeout.
+    if (delay <= kSteadyDelay || delay >= 2 * max_timeout_) return;
+    if (now >= stall_time_ + kMinStallGap) {
+      earlier_peak_.add_sample(stall_delay_, stall_time_);
+      stall_time_ = now;
+      stall_delay_ = {};
+    }
+    stall_delay_ = std::max(stall_delay_, std::min(delay, max_timeout_ / 4));
+    recurring_peak_.add_sample(std::min(stall_delay_, earlier_peak_.get_value(now)), now);
   }
 
   // `latency` is a further delay that applies now.
   Duration get_silence_timeout(MonotonicTime now, Duration latency = {}) const {
-    if (now < std::max(observation_end_, stall_time_ + hold_duration_)) return max_timeout_;
-    return std::min(min_timeout_ + kDelayFactor * std::max(get_peak(now), latency), max_timeout_);
+    if (now < observation_end_) return max_timeout_;
+    const Duration margin = std::max(kRecentDelayFactor * std::max(recent_peak_.get_value(now), latency),
+                                     kRecurringDelayFactor * (recurring_peak_.get_value(now) - kSteadyDelay));
+    return std::min(min_timeout_ + margin, max_timeout_);
   }
 
  private:
-  static constexpr int kDelayFactor = 2;
-  static constexpr Duration kHalfLife = std::chrono::seconds(4);
+  // The largest sample, if each halves in every `half_life`.
+  struct DecayingPeak {
+    Duration half_life;
+    Duration value{};
+    MonotonicTime time;
+
+    Duration get_value(MonotonicTime now) const {
+      if (value == Duration::zero()) return value;
+      const double half_life_count = std::chrono::duration<double>(now - time) / half_life;
+      return std::chrono::duration_cast<Duration>(value * std::exp2(-half_life_count));
+    }
+
+    void add_sample(Duration sample, MonotonicTime now) {
+      if (sample > get_value(now)) *this = {half_life, sample, now};
+    }
+  };
+
+  static constexpr int kRecentDelayFactor = 2;
+  static constexpr int kRecurringDelayFactor = 8;
+  static constexpr Duration kSteadyDelay = std::chrono::milliseconds(10);
   static constexpr Duration kMinObservationDuration = std::chrono::seconds(12);
-  static constexpr Duration kMaxHoldDuration = std::chrono::minutes(2);
-  static constexpr Duration kMinStallGap = std::chrono::seconds(1);
-
-  // Each further stall doubles the time for which the longest timeout applies.
-  void record_stall(MonotonicTime now) {
-    if (now < stall_time_ + kMinStallGap) return;
-    hold_duration_ = now < stall_time_ + kMaxHoldDuration ? std::min(2 * hold_duration_, kMaxHoldDuration) : kHalfLife;
-    stall_time_ = now;
-  }
-
-  Duration get_peak(MonotonicTime now) const {
-    const double half_life_count = std::chrono::duration<double>(now - peak_time_) / kHalfLife;
-    return std::chrono::duration_cast<Duration>(peak_ * std::exp2(-half_life_count));
-  }
+  static constexpr Duration kMinStallGap = std::chrono::seconds(1);  // Closer delays belong to one stall.
 
   const Duration max_timeout_;
   const Duration min_timeout_;
   const MonotonicTime observation_end_;  // Until then, the absence of stalls may be chance.
-  Duration peak_{};
-  MonotonicTime peak_time_;
-  MonotonicTime stall_time_ = MonotonicTime::min();
-  Duration hold_duration_{};
+  DecayingPeak recent_peak_{std::chrono::seconds(4)};
+  MonotonicTime stall_time_ = MonotonicTime::min();  // The start of the last stall.
+  Duration stall_delay_{};
+  DecayingPeak earlier_peak_{std::chrono::minutes(2)};    // Of the stalls before the last one.
+  DecayingPeak recurring_peak_{std::chrono::minutes(2)};  // The delay that two stalls have reached.
 };
 
 }  // namespace storylog

@@ -57,6 +57,27 @@ TEST_P(FailureDetectorTest, KeepsALeaderThatIsOftenPausedFromItsStart) {
   EXPECT_EQ(get_claim_count(), claim_count);
 }
 
+TEST_P(FailureDetectorTest, ExpectsALongPauseAfterRecurringShortOnes) {
+  wait_until_steady();
+  const uint64_t claim_count = get_claim_count();
+  for (int round = 0; round < 12; ++round) {
+    pause_leader(32ms);
+    simulator_.run_for(simulator_.get_random().draw_duration({2s, 3s}));
+  }
+  simulator_.run_for(20s);
+  pause_leader(110ms);
+  simulator_.run_for(5s);
+  EXPECT_EQ(get_claim_count(), claim_count);
+}
+
+TEST_P(FailureDetectorTest, ForgetsASingleShortPause) {
+  wait_until_steady();
+  pause_leader(30ms);
+  wait_until_steady();
+  get_process(0).pause();
+  EXPECT_LT(measure_freeze(1s) / 1ms, 110);
+}
+
 TEST_P(FailureDetectorTest, LearnsFromANeedlessFailover) {
   wait_until_steady();
   for (int round = 0; round < 3; ++round) {
