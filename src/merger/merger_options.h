@@ -26,6 +26,7 @@ struct MergerOptions {
   uint64_t max_ids_per_slice = uint64_t{1} << 32;  // Id files of 157 GB.
 
   uint64_t permanent_pack_bytes = 32 * kMiB;
+  uint64_t migration_bytes_per_second = 20 * kMiB;  // Of each owner's packs of shared objects.
   // A replaced pack stays for this many grace periods, so that backups and offline reads rarely miss it. Only tests
   // change it.
   int replaced_pack_grace_count = 30;
@@ -53,6 +54,9 @@ struct MergerOptions {
          "100ms..365d"},
         {"tiers.permanent_pack_bytes", &permanent_pack_bytes,
          "Size from which a story's archive object is no longer joined with others", "1..64MiB"},
+        {"tiers.migration_bytes_per_second", &migration_bytes_per_second,
+         "Rate at which each merger rewrites archive objects that hold several stories, as those before 0.5.0 do",
+         "64KiB..1TiB"},
         {"tiers.repair_after", &repair_after, "Absence of a merger after which its files are copied elsewhere",
          "100ms..365d"},
         {"tiers.collect_interval", &collect_interval, "Interval between searches for expired and superseded files",

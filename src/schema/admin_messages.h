@@ -188,8 +188,10 @@ struct AcceptStoryLossRequest {
   // The cluster time before the request was sent; by default, at its arrival. A later loss of a log is not accepted,
   // and may cause kOperationIdConflict. If it is set, the same holds for a segment that is first found lost later.
   std::optional<Timestamp> requested_at;
+  // These archive objects are given up if they are missing or damaged, even if their summaries exist.
+  std::vector<std::string> object_keys;
 
-  STORYLOG_FIELDS((1, path), (2, requested_at))
+  STORYLOG_FIELDS((1, path), (2, requested_at), (170, object_keys))
 };
 
 }  // namespace storylog

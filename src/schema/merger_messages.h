@@ -136,8 +136,10 @@ struct AbandonLostSegmentsRequest {
   // If the merger first finds a segment lost after this time, it replies kOperationIdConflict and abandons none.
   std::optional<Timestamp> max_detection_time;
   std::vector<std::string> forwarding_mergers;  // The names of those that could not read the catalog.
+  std::vector<std::string> object_keys;         // See AcceptStoryLossRequest.
 
-  STORYLOG_FIELDS((1, story), (2, shards), (3, loss_time), (4, max_detection_time), (8, forwarding_mergers))
+  STORYLOG_FIELDS((1, story), (2, shards), (3, loss_time), (4, max_detection_time), (8, forwarding_mergers),
+                  (170, object_keys))
 };
 
 }  // namespace storylog

@@ -14,8 +14,9 @@ struct PackDemand {
   StoryId story;
   Timestamp end;            // The sender knows an extent with this end.
   bool is_overdue = false;  // That extent and all earlier ones must leave the merged tier.
+  TimeRange urgent_range;   // The sender has the last copies of shared extents in it.
 
-  STORYLOG_FIELDS((1, story), (2, end), (3, is_overdue))
+  STORYLOG_FIELDS((1, story), (2, end), (3, is_overdue), (170, urgent_range))
 };
 
 struct PlanPacksReply {

@@ -34,7 +34,7 @@ std::optional<ListedObject> parse_object_key(const ObjectInfo& info) {
 
 // The result is in the order of positions, like the keys.
 Result<std::vector<ListedObject>> list_mirror_objects(ObjectStore& store) {
-  const Result<std::vector<ObjectInfo>> listing = store.list_objects(std::string(kMirrorPrefix));
+  const Result<std::vector<ObjectInfo>> listing = list_mirror_keys(store);
   if (!listing) return listing.error();
   std::vector<ListedObject> objects;
   for (const ObjectInfo& info : *listing) {
@@ -178,12 +178,21 @@ Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& sto
 }
 
 Result<MirrorPosition> find_gapless_position(ObjectStore& store) {
-  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
-  if (!objects) return objects.error();
+  const Result<std::vector<ObjectInfo>> listing = list_mirror_keys(store);
+  if (!listing) return listing.error();
+  return compute_gapless_position(*listing);
+}
+
+Result<std::vector<ObjectInfo>> list_mirror_keys(ObjectStore& store) {
+  return store.list_objects(std::string(kMirrorPrefix));
+}
+
+MirrorPosition compute_gapless_position(const std::vector<ObjectInfo>& listing) {
   MirrorPosition position;
-  for (const ListedObject& object : *objects) {
-    if (object.info.key.ends_with(kTemporaryKeySuffix) || object.info.size_bytes == 0) continue;
-    if (!object.base_revision || is_continuation(object, position)) position = object.position;
+  for (const ObjectInfo& info : listing) {
+    const std::optional<ListedObject> object = parse_object_key(info);
+    if (!object || info.key.ends_with(kTemporaryKeySuffix) || info.size_bytes == 0) continue;
+    if (!object->base_revision || is_continuation(*object, position)) position = object->position;
   }
   return position;
 }

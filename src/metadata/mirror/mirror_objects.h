@@ -69,6 +69,9 @@ Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& sto
 // Returns the position that the newest listed snapshot and its continuations reach without a gap; zero if there is no
 // snapshot. It needs one listing, and reads no object.
 Result<MirrorPosition> find_gapless_position(ObjectStore& store);
+// The two steps of that function. `listing` is sorted by key.
+Result<std::vector<ObjectInfo>> list_mirror_keys(ObjectStore& store);
+MirrorPosition compute_gapless_position(const std::vector<ObjectInfo>& listing);
 
 // Returns the newest state of each recovery other than that of `newest`, which is the result of load_mirror.
 Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const MirrorObject& newest);
