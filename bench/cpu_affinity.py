@@ -6,6 +6,7 @@ With almost as many event loops as cores, Linux often queues one loop behind ano
 import contextlib
 import os
 import sys
+from collections import Counter
 from collections.abc import Iterable, Mapping
 from pathlib import Path
 
@@ -16,9 +17,22 @@ def set_process_affinity(pid: int, cores: list[int]) -> None:
             os.sched_setaffinity(int(thread.name), cores)
 
 
+def count_device_interrupts() -> Counter[int]:
+    """Returns each core's number of interrupts from devices since the machine's start."""
+    header, *rows = (line.split() for line in Path("/proc/interrupts").read_text().splitlines())
+    counts: Counter[int] = Counter()
+    for name, *columns in rows:
+        if name.removesuffix(":").isdigit():
+            counts.update({int(cpu.removeprefix("CPU")): int(count) for cpu, count in zip(header, columns, strict=False)})
+    return counts
+
+
 def assign_cores(core_counts_by_pid: Mapping[int, int], all_pids: Iterable[int]) -> None:
-    """Reserves cores for each process in `core_counts_by_pid`. The others in `all_pids` share the remaining cores."""
-    cores = sorted(os.sched_getaffinity(0))
+    """Reserves cores for each process in `core_counts_by_pid`. The others in `all_pids` share the remaining cores.
+
+    Those are the cores with the most interrupts: one core may handle the disk's interrupts for all keepers.
+    """
+    cores = sorted(os.sched_getaffinity(0), key=count_device_interrupts().__getitem__, reverse=True)
     reserved_count = sum(core_counts_by_pid.values())
     if reserved_count >= len(cores):
         sys.exit(f"--pin needs more than {reserved_count} cores, but {len(cores)} are available")

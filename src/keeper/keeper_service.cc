@@ -177,7 +177,7 @@ size_t KeeperService::compute_index_bytes() const {
 
 KeeperLoad KeeperService::make_load_report() const {
   const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
-  // Spare CPU time that is spent on latency is no load, and a long tick must not hide load.
+  // Spare CPU time that is spent on latency is no load.
   const double load_factor = context_.tick_selector.compute_load_factor();
   const double own_utilization = std::min(load_factor * cpu_meter.get_own_utilization(), 1.0);
   const double other_utilization = cpu_meter.get_cpu_utilization() - cpu_meter.get_own_utilization();

@@ -21,6 +21,9 @@ constexpr Duration kMaxFastCommitLatency = 3ms;
 constexpr Duration kMinLevelDuration = 500ms;
 constexpr Duration kMaxLevelDuration = 32s;
 constexpr Duration kStableDuration = 2s;
+// Work that exceeds its average by this factor is rising, and the utilization is extrapolated by at most the second.
+constexpr double kMinRisingWorkFactor = 1.25;
+constexpr double kMaxExtrapolationFactor = 1.5;
 
 constexpr double kWorkPerRequest = 4;
 constexpr double kWorkPerEntry = 60;
@@ -82,8 +85,9 @@ double TickSelector::predict_work_ratio(const Level& level) const {
   return predict_work(level) / predict_work(get_level());
 }
 
+// A factor above 1 would show all keepers of a busy cluster as saturated, and leave the balancer no destination.
 double TickSelector::compute_load_factor() const {
-  return is_idle_ ? 1 : predict_work_ratio(kLevels[kShortTickLevelIndex]);
+  return is_idle_ || level_index_ >= kShortTickLevelIndex ? 1 : predict_work_ratio(kLevels[kShortTickLevelIndex]);
 }
 
 bool TickSelector::is_level_sufficient(size_t level_index, double margin) const {
@@ -93,8 +97,21 @@ bool TickSelector::is_level_sufficient(size_t level_index, double margin) const 
          (level_index > 0 || rates_.commit_seconds <= max_commit_seconds);
 }
 
+double TickSelector::extrapolate_utilization(Duration interval, double utilization) const {
+  const auto compute_work = [](const Load& load) {
+    return kWorkPerRequest * load.requests + load.events + load.other_work;
+  };
+  const double factor = compute_work(counts_) / convert_to_seconds(interval) / std::max(compute_work(rates_), 1.0);
+  return factor < kMinRisingWorkFactor ? utilization : utilization * std::min(factor, kMaxExtrapolationFactor);
+}
+
 void TickSelector::update_averages(Duration interval, double utilization) {
-  const double weight = std::min(1.0 * interval / kSmoothingTime, 1.0);
+  // A backlog would grow while the averages follow an overload, so its samples replace them.
+  const double expected_utilization = extrapolate_utilization(interval, utilization);
+  const bool exceeds_limit = expected_utilization > get_level().max_utilization;
+  const bool is_overloaded = exceeds_limit && (has_exceeded_limit_ || expected_utilization > utilization);
+  has_exceeded_limit_ = exceeds_limit;
+  const double weight = is_overloaded ? 1 : std::min(1.0 * interval / kSmoothingTime, 1.0);
   const auto add_sample = [weight](double& average, double sample) { average += weight * (sample - average); };
   for (const auto field : {&Load::requests, &Load::events, &Load::other_work, &Load::commits, &Load::commit_seconds})
     add_sample(rates_.*field, std::exchange(counts_.*field, 0) / convert_to_seconds(interval));
@@ -102,9 +119,7 @@ void TickSelector::update_averages(Duration interval, double utilization) {
   const auto bit_count = static_cast<double>(writer_hashes_.size());
   add_sample(writer_count_, -bit_count * std::log1p(-static_cast<double>(writer_hashes_.count()) / (bit_count + 1)));
   writer_hashes_.reset();
-  add_sample(utilization_, utilization);
-  // A backlog grows while the average rises, so a sample above the limit counts twice.
-  if (utilization > get_level().max_utilization) add_sample(utilization_, utilization);
+  add_sample(utilization_, is_overloaded ? expected_utilization : utilization);
 }
 
 void TickSelector::change_level(size_t level_index) {
@@ -119,15 +134,15 @@ void TickSelector::change_level(size_t level_index) {
   level_index_ = level_index;
   level_duration_ = 0s;
   has_lowered_level_ = lowers_level;
+  has_exceeded_limit_ = false;
 }
 
 void TickSelector::update_tick(Duration interval, double utilization) {
   update_averages(interval, utilization);
   level_duration_ += interval;
-  if (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) {
-    change_level(level_index_ + 1);
-  } else if (level_index_ > min_level_index_ && level_duration_ >= min_level_duration_ &&
-             is_level_sufficient(level_index_ - 1, kLowerLevelMargin)) {
+  while (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) change_level(level_index_ + 1);
+  if (level_index_ > min_level_index_ && level_duration_ >= min_level_duration_ &&
+      is_level_sufficient(level_index_ - 1, kLowerLevelMargin)) {
     change_level(level_index_ - 1);
   }
   is_idle_ = may_be_idle_ && level_index_ < kShortTickLevelIndex &&

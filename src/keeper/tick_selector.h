@@ -28,7 +28,7 @@ class TickSelector {
   Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
   // Returns the tick to announce to the writers of a story.
   Duration get_writer_tick(bool is_story_split = false) const;
-  // Returns the factor that converts the keeper's utilization to the one at kShortTick, which the balancer compares.
+  // Returns the share of the keeper's utilization that would remain at kShortTick, which the balancer compares.
   double compute_load_factor() const;
 
  private:
@@ -59,6 +59,8 @@ class TickSelector {
   double predict_work_ratio(const Level& level) const;
   // `margin` is the share of each limit that must remain unused.
   bool is_level_sufficient(size_t level_index, double margin) const;
+  // Returns more than `utilization`, which lags, if the work since the last update is well above its average.
+  double extrapolate_utilization(Duration interval, double utilization) const;
   void update_averages(Duration interval, double utilization);
   void change_level(size_t level_index);
 
@@ -74,6 +76,7 @@ class TickSelector {
   Duration level_duration_{};
   Duration min_level_duration_;     // Before a change to a lower level.
   bool has_lowered_level_ = false;  // In the last change.
+  bool has_exceeded_limit_ = false;  // In the last update.
 };
 
 }  // namespace storylog::keeper

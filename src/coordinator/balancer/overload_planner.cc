@@ -13,6 +13,9 @@ namespace {
 // A shard below either limit is not worth a handoff.
 constexpr double kMinShardCost = 0.035;
 constexpr double kMinShardWorkRate = 2000;
+// A story that nearly fills a saturated keeper fits nowhere else, so even its smallest neighbors make room for it.
+constexpr double kMinNeighborShardCost = kMinShardCost / 6;
+constexpr double kSaturatedUtilization = 0.95;
 
 // A split's successors each cost this share of balancer.max_utilization, or of the mean partition if that is more.
 constexpr double kTargetShardShare = 0.55;
@@ -164,8 +167,8 @@ std::vector<ShardDescriptor> OverloadPlanner::list_planned_shards(const StoryRec
   return shards;
 }
 
-const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& source) const {
-  if (source.offered_events_per_second == 0 || model_.estimate_cost(source) < kMinShardCost ||
+const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& source, double min_cost) const {
+  if (source.offered_events_per_second == 0 || model_.estimate_cost(source) < min_cost ||
       compute_work_rate(source.load) < kMinShardWorkRate || unreported_stories_.contains(source.story)) {
     return nullptr;
   }
@@ -241,7 +244,7 @@ void OverloadPlanner::split_large_shards(std::string_view keeper, bool is_load_s
 }
 
 bool OverloadPlanner::split_shard(const ShardLoad& source, size_t successor_count, double cost) {
-  const StoryRecord* record = find_changeable_story(source);
+  const StoryRecord* record = find_changeable_story(source, kMinShardCost);
   // The load of a registry comes in short bursts.
   if (record == nullptr || record->is_shard_count_pinned || is_registry_path(record->story.path)) return false;
   const std::vector<ShardDescriptor> shards = list_planned_shards(*record);
@@ -285,13 +288,17 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
       std::clamp(is_urgent ? limit : 0, kMaxDestinationUtilization, kMaxUrgentDestinationUtilization));
   const bool may_change_split_story = is_slow || is_urgent;  // A handoff stalls the readers of all of its shards.
   const double sufficient_cost = is_slow ? 1 : compute_excess(keeper) + 2 * kLimitMargin;
+  const ShardLoad& largest = *keeper_shards_.at(keeper).front();
+  const double largest_cost = model_.estimate_cost(largest, 0s);
+  const bool is_dominated = largest_cost > get_target_shard_cost() && get_utilization(keeper) > kSaturatedUtilization;
+  const double min_moved_cost = is_dominated ? kMinNeighborShardCost : kMinShardCost;
   // Chooses the smallest shard that removes the excess, or else the largest that fits.
   std::optional<std::pair<const ShardLoad*, PartitionId>> move;
   for (const ShardLoad* shard : keeper_shards_.at(keeper)) {
     const double cost = model_.estimate_cost(*shard);
     if (move && cost < sufficient_cost) break;
-    const StoryRecord* record = find_changeable_story(*shard);
-    if (record == nullptr || model_.estimate_cost(*shard, 0s) < kMinShardCost) continue;
+    const StoryRecord* record = find_changeable_story(*shard, min_moved_cost);
+    if (record == nullptr || model_.estimate_cost(*shard, 0s) < min_moved_cost) continue;
     if (record->shards.size() > 1 && (!may_change_split_story || soon_split_stories_.contains(shard->story))) continue;
     // Moving the id owner of a split story would copy the registrations of all of its shards.
     const bool is_id_owner = record->shards.size() > 1 && shard->shard.hash_range.contains(0);
@@ -303,16 +310,15 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
     add_handoff(*move->first, {move->second}, model_.estimate_cost(*move->first));
     return true;
   }
-  const ShardLoad& largest = *keeper_shards_.at(keeper).front();
-  const double cost = model_.estimate_cost(largest, 0s);
-  const StoryRecord* record = find_changeable_story(largest);
+  const StoryRecord* record = find_changeable_story(largest, kMinShardCost);
   if (record == nullptr || !is_urgent || soon_split_stories_.contains(largest.story)) return false;
   // A story that fits on no other keeper must still be split if its keeper's backlog keeps growing.
   constexpr double kMaxBacklogSeconds = 0.2;
   const bool avoids_first_split =
       record->shards.size() == 1 && view_.find_node(keeper)->averages.backlog_seconds < kMaxBacklogSeconds;
   const double min_cost = get_target_shard_cost() * (avoids_first_split ? 1 : 0.5);
-  return cost > min_cost && find_move_destination(*record, max_utilization - cost / 2) && split_shard(largest, 2, cost);
+  return largest_cost > min_cost && find_move_destination(*record, max_utilization - largest_cost / 2) &&
+         split_shard(largest, 2, largest_cost);
 }
 
 void OverloadPlanner::add_handoff(const ShardLoad& source, const std::vector<PartitionId>& partitions, double cost) {

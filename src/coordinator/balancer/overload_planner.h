@@ -67,8 +67,8 @@ class OverloadPlanner {
   double get_utilization(std::string_view keeper) const;
   double get_target_shard_cost() const;
   double compute_utilization_limit() const;
-  // Returns the story of `source` if that shard is worth a handoff, and can have one in this round.
-  const StoryRecord* find_changeable_story(const ShardLoad& source) const;
+  // Returns the story of `source` if that shard has at least `min_cost`, and can have one in this round.
+  const StoryRecord* find_changeable_story(const ShardLoad& source, double min_cost) const;
   // Returns the story's shards as they will be after the planned handoffs.
   std::vector<ShardDescriptor> list_planned_shards(const StoryRecord& record) const;
   void split_whole_story(const ShardLoad& shard, bool is_load_steady, bool is_keeper_overloaded);

@@ -256,6 +256,19 @@ TEST_F(OverloadPlannerTest, MovesOnlyEnoughSmallShards) {
   }
 }
 
+TEST_F(OverloadPlannerTest, MovesTinyShardsOnlyOffAKeeperThatOneStorySaturates) {
+  for (int index = 1; index < 100; ++index) {
+    get_led_partition(index).load.events_per_second = 130'000;
+    get_keeper(index).load.loop_utilization = get_keeper(index).load.own_utilization = 0.6;
+  }
+  add_story(200'000, 200'000).is_shard_count_pinned = true;
+  for (int index = 0; index < 8; ++index) add_story(3000, 3000);
+  EXPECT_THAT(plan_handoffs(0.75), IsEmpty());
+  const std::vector<HandoffIntent> handoffs = plan_handoffs(1);
+  EXPECT_THAT(handoffs, testing::Not(IsEmpty()));
+  for (const HandoffIntent& handoff : handoffs) EXPECT_NE(handoff.sources.front().id, ShardId{1});
+}
+
 TEST_F(OverloadPlannerTest, MovesShardOffSlowKeeperThatIsNotBusy) {
   for (int index = 1; index < 100; ++index) get_led_partition(index).load.events_per_second = 5000;
   for (auto& [name, node] : get_view().nodes) node.load.loop_utilization = node.load.own_utilization = 0.2;

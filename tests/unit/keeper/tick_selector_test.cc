@@ -77,7 +77,7 @@ TEST_F(TickSelectorTest, OnlyFastWritersOfASplitStoryWaitOnAnUnsaturatedKeeper) 
   EXPECT_EQ(selector_.get_writer_tick(/*is_story_split=*/true), kShortTick);
 }
 
-TEST_F(TickSelectorTest, ReportedLoadDoesNotDependOnTheTick) {
+TEST_F(TickSelectorTest, ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency) {
   const auto measure_load = [this](Duration min_tick) {
     selector_ = TickSelector(min_tick);
     apply_load(100, 200);
@@ -85,7 +85,8 @@ TEST_F(TickSelectorTest, ReportedLoadDoesNotDependOnTheTick) {
   };
   const double expected_load = measure_load(kShortTick);
   EXPECT_EQ(expected_load, utilization_);
-  EXPECT_NEAR(measure_load(kLongTick), expected_load, 0.05);
+  const double load_at_long_tick = measure_load(kLongTick);
+  EXPECT_EQ(load_at_long_tick, utilization_);
   EXPECT_NEAR(measure_load(0ms), expected_load, 0.05);
   EXPECT_GT(utilization_, 1.5 * expected_load);
 }
@@ -96,6 +97,19 @@ TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
   change_count_ = 0;
   apply_load(100, 200, 64s);
   EXPECT_LE(change_count_, 6);
+}
+
+TEST_F(TickSelectorTest, StepToAnOverloadRaisesSeveralLevelsInOneInterval) {
+  EXPECT_EQ(apply_load(20, 200), kFastTicks);
+  EXPECT_EQ(apply_load(1200, 50, 100ms), kLongTicks);
+}
+
+TEST_F(TickSelectorTest, RampNeverSaturatesTheKeeperWhileALongerTickWouldSuffice) {
+  apply_load(300, 2);
+  for (int writer_rate = 15; writer_rate <= 225; writer_rate += 15) {
+    apply_load(300, writer_rate, 100ms);
+    EXPECT_LT(utilization_, 1) << "writer_rate=" << writer_rate;
+  }
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {
