@@ -23,7 +23,9 @@ def count_device_interrupts() -> Counter[int]:
     counts: Counter[int] = Counter()
     for name, *columns in rows:
         if name.removesuffix(":").isdigit():
-            counts.update({int(cpu.removeprefix("CPU")): int(count) for cpu, count in zip(header, columns, strict=False)})
+            counts.update(
+                {int(cpu.removeprefix("CPU")): int(count) for cpu, count in zip(header, columns, strict=False)}
+            )
     return counts
 
 

@@ -74,8 +74,8 @@ class TickSelector {
   double writer_count_ = 0;
   double utilization_ = 0;
   Duration level_duration_{};
-  Duration min_level_duration_;     // Before a change to a lower level.
-  bool has_lowered_level_ = false;  // In the last change.
+  Duration min_level_duration_;      // Before a change to a lower level.
+  bool has_lowered_level_ = false;   // In the last change.
   bool has_exceeded_limit_ = false;  // In the last update.
 };
 
