@@ -11,7 +11,8 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator does not learn of a retired story from its peers
+- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator did not learn of a retired story from its peers
+- [keeper-relays-unconfirmed-reply](keeper-relays-unconfirmed-reply.md): A keeper relayed the reply of a coordinator that was cut off
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 

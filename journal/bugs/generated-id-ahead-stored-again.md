@@ -17,6 +17,11 @@ and subtracts it from the time of any id up to the former. No clock matters.
 | A spool puts no unverified time into an id | It would not cover other writers' estimates, made-up ids or the data of 0.4.0 |
 
 **Cost.** After an id that was a day ahead, the story refuses for a day the passed generated ids that it does not have, if it has dropped ids of the last day. Records of earlier
-releases have no lead, so their future ids get no bound. A shard whose log is lost beyond the fault model forgets its lead.
+releases have no lead, so their future ids get no bound.
+
+**After a lost log.** A restored shard forgot its lead, and stored such an id again. Each segment's extent now has the lead of its events, and the catalog their maximum.
+`RestoreShardRequest` carries it, and so does each watermark, because a merger may publish events of the lost log later. Giving every id of a story with a loss no bound
+would have needed no new field, but would refuse its passed generated ids forever. Segments of earlier releases have no lead, so an id of theirs is covered only while the log survives.
+The test is `LostIdOwner.RefusesADroppedGeneratedIdFromAClockThatIsAhead`.
 
 **Test.** `test_retry_of_a_dropped_generated_id_is_expired[60]` and `ResentIdTest.DroppedGeneratedIdFromAClockThatIsAheadIsExpiredAfterAHandoff`.

@@ -5,7 +5,6 @@ The authors and a reviewer of the redesigns found these by reading their code. U
 | Case | Cause | Lead |
 |---|---|---|
 | `set-retention` fails far from etcd | It is conditional on a key that a nearer coordinator changes every second | Forward it to the writer of the running time |
-| An expired future id is stored again after a reopening | A lost log forgets `max_id_lead`; see [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md) | Record the lead in the catalog |
 | 429 files lacked a second copy 120 s after a zone's wipe. Seen once, at a load average above 400 | Probably a backlog in `maintenance_policy.cc` behind etcd's timeouts. A starved repetition recovered in 46 s | Repeat the campaign's seed 7004 with zones, and trace the repairs |
 | A lost upload of 0.4.0 waits for `tiers.archive_after`. Seen with that setting at 1 h | The requester and the owner in `pack_scheduler.cc` both apply the age | Mark the request as urgent |
 | Mixed ids slow a spool on a split story. 300 events took 1.1 s instead of 0.07 s | `SpoolBuffer` and `LogSender` use different writer ids | Give them one |
@@ -21,5 +20,3 @@ Independent testers noted these, and did not confirm them.
 - `EventIdScanner::skip_lost_range` treats a whole pack as lost if one block is damaged.
 - A dataclass that subclasses `dict` and has unusual keys is encoded by its items. 0.4.0 wrote its fields.
 - `tolerated_failure` does not check etcd members whose zone is unknown.
-- `StoryStateService::ask_coordinator` relays a `GetStoryReply` even if the coordinator's cache is unconfirmed. If the keeper's etcd takes over 100 ms and that coordinator
-  is cut off, its outdated cutoff or deletion state wins over etcd's answer. `GetStoryStatusesReply` has `is_confirmed`, but lacks the path that the keeper must check.

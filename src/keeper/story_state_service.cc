@@ -17,6 +17,10 @@ constexpr size_t kMaxPendingCount = 4096;
 // The coordinators may be overloaded, so they are asked only if the metadata store has not answered by then.
 constexpr Duration kCoordinatorDelay = 100ms;
 constexpr Duration kCoordinatorTimeout = 1s;
+// From the arrival of a request that has only an unconfirmed reply. The client is then told to keep waiting, before
+// its call times out.
+constexpr Duration kUnconfirmedReplyTimeout = 1700ms;
+constexpr Duration kStoreFailureLifetime = 5s;
 
 Error make_not_found_error(const GetStoryStateRequest& request) {
   return make_error(ErrorCode::kNotFound, "no story {:?} has had the id {}", request.path, request.story);
@@ -66,9 +70,10 @@ void StoryStateService::handle_request(GetStoryStateRequest request, Responder<G
         make_error(ErrorCode::kOverloaded, "the keeper has {} pending lookups", pending_count_));
   ++pending_count_;
   const auto lookup =
-      std::make_shared<Lookup>(Lookup{std::move(request), std::move(responder), session_.get_runtime().create_timer()});
-  lookup->coordinator_timer->start(
-      kCoordinatorDelay, scope_.bind([this, owner = std::weak_ptr(lookup)] { ask_coordinator(owner.lock()); }));
+      std::make_shared<Lookup>(Lookup{std::move(request), std::move(responder), session_.get_runtime().create_timer(),
+                                      session_.get_runtime().get_monotonic_time()});
+  lookup->timer->start(kCoordinatorDelay,
+                       scope_.bind([this, owner = std::weak_ptr(lookup)] { ask_coordinator(owner.lock()); }));
   while (!queue_.empty() && queue_.front()->is_answered) queue_.pop_front();
   queue_.push_back(lookup);
   if (!is_reading_) start_store_read();
@@ -91,6 +96,8 @@ void StoryStateService::start_store_read() {
   is_reading_ = !readers.empty();
   if (!is_reading_) return;
   metadata_.get_keys(keys, scope_.bind([this, readers = std::move(readers)](const Result<KeyLookups>& entries) {
+    store_down_until_ =
+        entries ? MonotonicTime::min() : session_.get_runtime().get_monotonic_time() + kStoreFailureLifetime;
     for (const auto& [lookup, story_key_index, path_key_index] : readers) {
       const Result<GetStoryStateReply> reply =
           entries ? make_state_reply(lookup->request, entries->front(), entries->at(story_key_index),
@@ -100,9 +107,8 @@ void StoryStateService::start_store_read() {
         finish_lookup(*lookup, reply);
       } else if (reply.error().code == ErrorCode::kNotFound) {
         check_retirement(lookup);
-      } else if (lookup->coordinator_timer->is_pending()) {
-        lookup->coordinator_timer->cancel();
-        ask_coordinator(lookup);
+      } else {
+        handle_store_failure(lookup);
       }
     }
     start_store_read();
@@ -113,10 +119,16 @@ void StoryStateService::check_retirement(const SharedLookup& lookup) {
   check_story_retired(metadata_, lookup->request.story, scope_.bind([this, lookup](const Result<bool>& is_retired) {
     if (is_retired && *is_retired) return finish_lookup(*lookup, GetStoryStateReply{.is_deleted = true});
     if (is_retired) return finish_lookup(*lookup, make_not_found_error(lookup->request));
-    if (!lookup->coordinator_timer->is_pending()) return;
-    lookup->coordinator_timer->cancel();
-    ask_coordinator(lookup);
+    handle_store_failure(lookup);
   }));
+}
+
+void StoryStateService::handle_store_failure(const SharedLookup& lookup) {
+  lookup->has_store_failed = true;
+  if (lookup->unconfirmed_reply) return finish_lookup(*lookup, *lookup->unconfirmed_reply);
+  if (!lookup->timer->is_pending()) return;
+  lookup->timer->cancel();
+  ask_coordinator(lookup);
 }
 
 void StoryStateService::ask_coordinator(const SharedLookup& lookup) {
@@ -126,21 +138,36 @@ void StoryStateService::ask_coordinator(const SharedLookup& lookup) {
       return finish_lookup(*lookup,
                            Error{is_slow ? ErrorCode::kOverloaded : reply.error().code, reply.error().message});
     }
-    STORYLOG_COVER("keeper.story_state_from_coordinator");
-    if (!reply->layout) return finish_lookup(*lookup, GetStoryStateReply{.is_deleted = true});
-    // The caller's rights were checked for the path.
-    if (reply->layout->story.path != lookup->request.path)
-      return finish_lookup(*lookup, make_not_found_error(lookup->request));
-    finish_lookup(*lookup, GetStoryStateReply{.expired_through = reply->layout->expired_through,
-                                              .retention = reply->layout->retention});
+    relay_reply(lookup, *reply);
   };
   session_.call_coordinator(GetStoryRequest{lookup->request.story}, kCoordinatorTimeout, scope_.bind(on_reply));
+}
+
+void StoryStateService::relay_reply(const SharedLookup& lookup, const GetStoryReply& reply) {
+  if (lookup->is_answered) return;
+  STORYLOG_COVER("keeper.story_state_from_coordinator");
+  if (!reply.layout) return finish_lookup(*lookup, GetStoryStateReply{.is_deleted = true});
+  // The caller's rights were checked for the path.
+  if (reply.layout->story.path != lookup->request.path)
+    return finish_lookup(*lookup, make_not_found_error(lookup->request));
+  const GetStoryStateReply state{.expired_through = reply.layout->expired_through,
+                                 .retention = reply.layout->retention};
+  // While the store is down no coordinator is confirmed, and its cache is still newer than the client's.
+  const MonotonicTime now = session_.get_runtime().get_monotonic_time();
+  const bool is_store_down = lookup->has_store_failed || now < store_down_until_;
+  if (!reply.is_unconfirmed || is_store_down) return finish_lookup(*lookup, state);
+  lookup->unconfirmed_reply = state;
+  lookup->timer->start(std::max<Duration>(lookup->arrival_time + kUnconfirmedReplyTimeout - now, 0s),
+                       scope_.bind([this, owner = std::weak_ptr(lookup)] {
+                         finish_lookup(*owner.lock(), Error{ErrorCode::kOverloaded,
+                                                            "etcd is slow, and the coordinator is cut off from it"});
+                       }));
 }
 
 void StoryStateService::finish_lookup(Lookup& lookup, const Result<GetStoryStateReply>& reply) {
   if (std::exchange(lookup.is_answered, true)) return;
   --pending_count_;
-  lookup.coordinator_timer->cancel();
+  lookup.timer->cancel();
   lookup.responder.send_result(reply);
 }
 

@@ -7,6 +7,7 @@
 #include "metadata/metadata_store.h"
 #include "rpc/rpc_server.h"
 #include "runtime/callback_scope.h"
+#include "schema/coordinator_messages.h"
 #include "schema/story_state_messages.h"
 
 namespace storylog {
@@ -26,8 +27,11 @@ class StoryStateService {
   struct Lookup {
     GetStoryStateRequest request;
     Responder<GetStoryStateReply> responder;
-    std::unique_ptr<Timer> coordinator_timer;
+    std::unique_ptr<Timer> timer;  // Until the coordinator is asked, or while `unconfirmed_reply` waits.
+    MonotonicTime arrival_time;
     bool is_answered = false;
+    bool has_store_failed = false;
+    std::optional<GetStoryStateReply> unconfirmed_reply;  // It is sent only if the store fails.
   };
   using SharedLookup = std::shared_ptr<Lookup>;
 
@@ -35,12 +39,15 @@ class StoryStateService {
   void start_store_read();
   void check_retirement(const SharedLookup& lookup);
   void ask_coordinator(const SharedLookup& lookup);
+  void relay_reply(const SharedLookup& lookup, const GetStoryReply& reply);
+  void handle_store_failure(const SharedLookup& lookup);
   void finish_lookup(Lookup& lookup, const Result<GetStoryStateReply>& reply);
 
   MetadataStore& metadata_;
   Session& session_;
   std::deque<SharedLookup> queue_;  // Those that wait for the next read of the store.
   bool is_reading_ = false;
+  MonotonicTime store_down_until_ = MonotonicTime::min();  // The last read of the store has failed shortly before.
   size_t pending_count_ = 0;
   CallbackScope scope_;
 };

@@ -79,10 +79,23 @@ class RecordCache {
     }
   }
 
+  // Takes the knowledge that `key` was absent at `revision`, unless the cache is newer. Returns whether it removed it.
+  bool observe_absence(const std::string& key, Revision revision) {
+    if (revision <= revision_ || !entries_.contains(key) || !is_newer(key, revision)) return false;
+    absence_revisions_[key] = revision;
+    erase_record(key);
+    return true;
+  }
+
  private:
   bool is_newer(const std::string& key, Revision revision) const {
-    const auto entry = entries_.find(key);
-    return entry == entries_.end() || entry->second.revision < revision;
+    if (const auto entry = entries_.find(key); entry != entries_.end()) return entry->second.revision < revision;
+    const auto absence = absence_revisions_.find(key);
+    return absence == absence_revisions_.end() || absence->second < revision;
+  }
+
+  void drop_passed_absences() {
+    std::erase_if(absence_revisions_, [this](const auto& absence) { return absence.second <= revision_; });
   }
 
   std::vector<std::string> list_deleted_keys(const KeyListing& listing) const {
@@ -102,6 +115,7 @@ class RecordCache {
     }
     revision_ = listed_revision_ = listing.revision;
     is_loaded_ = true;
+    drop_passed_absences();
   }
 
   void apply_changes(const std::vector<KeyChange>& changes) {
@@ -111,6 +125,7 @@ class RecordCache {
       if (!is_newer(change.key, change.revision)) continue;
       change.value ? put_value(change.key, *change.value, change.revision) : erase_record(change.key);
     }
+    drop_passed_absences();
   }
 
   void put_value(const std::string& key, std::string_view value, Revision revision) {
@@ -134,6 +149,7 @@ class RecordCache {
   const std::string prefix_;
   ChangeHandler on_change_;
   EntryMap entries_;
+  std::map<std::string, Revision> absence_revisions_;  // From observe_absence, until the watch has reached them.
   Revision revision_;
   Revision listed_revision_;  // The watch may still report changes through it.
   bool is_loaded_ = false;

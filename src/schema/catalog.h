@@ -49,6 +49,8 @@ struct Extent {
   // Both are set only if the file is a pack: an archive object with nothing but this extent.
   StoryId pack_story;
   uint8_t pack_generation = 0;  // It exceeds those of the pack's sources, unless the pack is a manifest.
+  // The most by which the time of a generated id is after its event's, if that exceeds kMaxIdLead. Unset in a manifest.
+  Duration max_id_lead{};
 
   bool is_archived() const { return holders.empty(); }
   bool is_pack() const { return pack_generation > 0; }
@@ -65,7 +67,8 @@ struct Extent {
 
   STORYLOG_FIELDS((1, start), (2, end), (3, empty_through), (4, file), (5, bytes), (6, index_size_bytes), (7, level),
                   (8, holders), (10, is_lost), (11, excludes_loss), (12, last_loss_at), (20, event_count),
-                  (21, record_bytes), (22, ids_expired_through), (125, pack_story), (126, pack_generation))
+                  (21, record_bytes), (22, ids_expired_through), (125, pack_story), (126, pack_generation),
+                  (175, max_id_lead))
 };
 
 // Returns the extent of a range of which no event survived.
@@ -98,9 +101,10 @@ struct CatalogRecord {
   Timestamp last_loss_at;          // Over all extents that were ever published.
   uint64_t abandonment_count = 0;  // Of the edits that have given up published extents.
   Timestamp ids_expired_through;   // The id floor, over all extents that were ever published.
+  Duration max_id_lead{};          // Over all extents that were ever published.
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits),
-                  (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through))
+                  (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through), (175, max_id_lead))
 };
 
 struct CatalogChunkReference {
@@ -124,10 +128,11 @@ struct CatalogHead {
   Timestamp last_loss_at;
   uint64_t abandonment_count = 0;
   Timestamp ids_expired_through;
+  Duration max_id_lead{};
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
                   (11, id_slice_bits), (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through),
-                  (20, totals))
+                  (20, totals), (175, max_id_lead))
 };
 
 // Decodes one field of a CatalogHead.

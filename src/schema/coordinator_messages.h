@@ -60,8 +60,9 @@ struct StoryStatus {
 struct GetStoryReply {
   StoryStatus status;
   std::optional<StoryLayout> layout;  // Absent if the story was deleted.
+  bool is_unconfirmed = false;        // The coordinator's cache may have missed a deletion or an expiry.
 
-  STORYLOG_FIELDS((1, status), (2, layout))
+  STORYLOG_FIELDS((1, status), (2, layout), (175, is_unconfirmed))
 };
 
 // An id that never named a story is kNotFound.

@@ -157,9 +157,10 @@ struct StoryWatermark {
   Timestamp lost_through;       // The end of the last lost range below `published_through`.
   bool has_pending_lost_events = false;  // An upload in its grace period has events that a shard has lost.
   Timestamp last_loss_at;                // CatalogRecord::last_loss_at.
+  Duration max_id_lead{};                // CatalogRecord::max_id_lead.
 
   STORYLOG_FIELDS((1, story), (2, published_through), (3, is_deleted), (20, lost_through),
-                  (21, has_pending_lost_events), (22, last_loss_at))
+                  (21, has_pending_lost_events), (22, last_loss_at), (175, max_id_lead))
 };
 
 // Lets the partition's shards of these stories trim. Stories without a shard in the partition are ignored.

@@ -80,9 +80,10 @@ struct RestoreShardRequest {
   std::vector<ShardInheritance> inheritances;  // Of all of a successor's sources, or of none.
   std::optional<Timestamp> event_end;          // If known, a bound on the shard's unpublished events.
   Epoch unrepaired_epoch;                      // An unrepaired partition with another one rejects the request.
+  Duration max_id_lead{};                      // CatalogRecord::max_id_lead.
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, published_through), (4, state), (5, successors), (6, inheritances),
-                  (7, event_end), (8, unrepaired_epoch))
+                  (7, event_end), (8, unrepaired_epoch), (175, max_id_lead))
 };
 
 // A member that lacks disk space or memory repeats it, and the leader meanwhile stores no new events.

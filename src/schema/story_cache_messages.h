@@ -31,6 +31,12 @@ struct AnnounceStoryRequest {
   STORYLOG_FIELDS((1, metadata_generation), (2, version))
 };
 
+struct StoryIdList {
+  std::vector<StoryId> stories;
+
+  STORYLOG_FIELDS((1, stories))
+};
+
 struct ListStoryChangesReply {
   std::vector<StoryVersion> versions;
   std::optional<std::string> next_key;  // Absent in the last page.
@@ -38,8 +44,12 @@ struct ListStoryChangesReply {
   // How long before the arrival of the request the sender's last confirmation began.
   std::optional<Duration> confirmation_age;
   RunningTime running_time;  // Up to which the sender applies retentions.
+  // Present if a story may have been retired after the request's `known_revision`: the ids of the page's records that
+  // are not in `versions`. The page has the keys from the request's `start_key` up to `next_key`.
+  std::optional<StoryIdList> unchanged;
 
-  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (5, confirmation_age), (6, running_time))
+  STORYLOG_FIELDS((1, versions), (2, next_key), (3, revision), (5, confirmation_age), (6, running_time),
+                  (175, unchanged))
 };
 
 // Returns one page of the cached records that have changed after `known_revision`.

@@ -18,9 +18,10 @@ struct GetStoryStateReply {
 };
 
 // Any keeper answers, from a read of the metadata store or a coordinator's reply that it requested after this request
-// had arrived. Errors:
+// had arrived. It relays the reply of a coordinator with an unconfirmed cache only while its own reads of the store
+// fail. Errors:
 //   kNotFound     no story has had this id and path;
-//   kOverloaded   the keeper is busy, or is connected to a coordinator that has not answered;
+//   kOverloaded   the keeper is busy, or is connected to a coordinator that has given no usable answer;
 //   kUnavailable  the store has not answered, and the keeper is connected to no coordinator.
 struct GetStoryStateRequest {
   static constexpr MethodId kMethod = 180;

@@ -5,7 +5,6 @@
 #include "coordinator/balancer/shard_planner.h"
 #include "core/coverage.h"
 #include "metadata/keys.h"
-#include "schema/catalog.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -112,7 +111,7 @@ void LossRepair::repair_next_story() {
     if (!entry) return fail_attempt(entry.error());
     const Result<CatalogHead> head = *entry ? unseal_record<CatalogHead>((*entry)->value) : CatalogHead();
     if (!head) return fail_attempt(head.error());
-    head->merged_through == Timestamp::max() ? repair_next_story() : restore_sources(record, head->merged_through);
+    head->merged_through == Timestamp::max() ? repair_next_story() : restore_sources(record, *head);
   };
   context_.node.metadata.get_key(make_catalog_key(record.story.id), scope_.bind(on_read));
 }
@@ -140,7 +139,8 @@ std::optional<Timestamp> LossRepair::find_event_end(const StoryRecord& record, c
   return std::ranges::any_of(successors, has_opened) ? std::optional(Timestamp()) : std::nullopt;
 }
 
-void LossRepair::restore_sources(const StoryRecord& record, Timestamp published_through) {
+void LossRepair::restore_sources(const StoryRecord& record, const CatalogHead& catalog) {
+  const Timestamp published_through = catalog.merged_through;
   std::vector<RestoreShardRequest> requests;
   std::map<ShardId, ShardPredecessor> ancestors = predecessors_[record.story.id];
   for (const ShardDescriptor& shard : record.shards) {
@@ -175,17 +175,19 @@ void LossRepair::restore_sources(const StoryRecord& record, Timestamp published_
     if (error_ || ancestors.contains(id) || names_shard(record, id)) continue;
     if (successor.inherited_timestamp >= published_through) restore_ancestor(successor.shard, std::nullopt);
   }
-  send_requests(std::move(requests), std::bind_front(&LossRepair::restore_successors, this, record, published_through));
+  for (RestoreShardRequest& request : requests) request.max_id_lead = catalog.max_id_lead;
+  send_requests(std::move(requests), std::bind_front(&LossRepair::restore_successors, this, record, catalog));
 }
 
-void LossRepair::restore_successors(const StoryRecord& record, Timestamp published_through,
+void LossRepair::restore_successors(const StoryRecord& record, const CatalogHead& catalog,
                                     const Inheritances& inheritances) {
   std::vector<RestoreShardRequest> requests;
   for (const auto& [sources, successors] : record.handoffs) {
     // No successor opens before its sources end.
     if (!std::ranges::all_of(sources, [&](const ShardDescriptor& source) { return inheritances.contains(source.id); }))
       continue;
-    RestoreShardRequest request{.story = record.story, .published_through = published_through};
+    RestoreShardRequest request{
+        .story = record.story, .published_through = catalog.merged_through, .max_id_lead = catalog.max_id_lead};
     for (const ShardDescriptor& source : sources) {
       if (const auto& inheritance = inheritances.at(source.id)) request.inheritances.push_back(*inheritance);
     }

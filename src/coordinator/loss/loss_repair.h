@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/coordinator_context.h"
+#include "schema/catalog.h"
 #include "schema/keeper_peer_messages.h"
 
 namespace storylog {
@@ -39,8 +40,8 @@ class LossRepair {
   void select_stories(const Result<std::vector<StoryRecord>>& records);
   void repair_next_story();
   void replace_first_shards(const StoryRecord& listed);
-  void restore_sources(const StoryRecord& record, Timestamp published_through);
-  void restore_successors(const StoryRecord& record, Timestamp published_through, const Inheritances& inheritances);
+  void restore_sources(const StoryRecord& record, const CatalogHead& catalog);
+  void restore_successors(const StoryRecord& record, const CatalogHead& catalog, const Inheritances& inheritances);
   std::optional<Timestamp> find_event_end(const StoryRecord& record, const ShardDescriptor& shard,
                                           const std::vector<ShardDescriptor>& successors);
   void send_requests(std::vector<RestoreShardRequest> requests,

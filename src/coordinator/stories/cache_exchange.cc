@@ -31,6 +31,7 @@ void CacheExchange::request_page(const Address& peer, const ListStoryChangesRequ
   const auto on_reply = [=, this](const Result<ListStoryChangesReply>& reply) mutable {
     if (!reply) return finish_listing(peer, {});
     for (const StoryVersion& version : reply->versions) stories_.observe_story(version.record, version.revision);
+    if (reply->unchanged) remove_retired_stories(request, *reply);
     if (!result) {
       result = {reply->revision};
       if (reply->confirmation_age) result->confirmation = {send_time - *reply->confirmation_age, reply->running_time};
@@ -39,6 +40,20 @@ void CacheExchange::request_page(const Address& peer, const ListStoryChangesRequ
     request_page(peer, {request.metadata_generation, request.known_revision, *reply->next_key}, result);
   };
   session_.get_rpc_client().call(peer, request, kPeerTimeout, scope_.bind(on_reply));
+}
+
+void CacheExchange::remove_retired_stories(const ListStoryChangesRequest& request, const ListStoryChangesReply& reply) {
+  std::vector<StoryId> listed_stories = reply.unchanged->stories;
+  for (const StoryVersion& version : reply.versions) listed_stories.push_back(version.record.story.id);
+  std::ranges::sort(listed_stories);
+  std::vector<std::string> retired_keys;
+  const auto& entries = stories_.get_records().get_entries();
+  for (auto entry = entries.lower_bound(request.start_key); entry != entries.end(); ++entry) {
+    if (reply.next_key && entry->first >= *reply.next_key) break;
+    if (!std::ranges::binary_search(listed_stories, entry->second.record.story.id))
+      retired_keys.push_back(entry->first);
+  }
+  for (const std::string& key : retired_keys) stories_.observe_retirement(key, reply.revision);
 }
 
 void CacheExchange::finish_listing(const Address& peer, const ListingResult& result) {
@@ -55,6 +70,7 @@ ListStoryChangesReply CacheExchange::make_changes_reply(const ListStoryChangesRe
   if (confirmation.start_time != MonotonicTime::min())
     reply.confirmation_age = std::max<Duration>(arrival_time - confirmation.start_time, 0s);
   if (reply.revision <= request.known_revision) return reply;
+  if (stories_.has_retirement_after(request.known_revision)) reply.unchanged.emplace();
   const auto& entries = stories_.get_records().get_entries();
   size_t examined_count = 0;
   for (auto entry = entries.lower_bound(request.start_key); entry != entries.end(); ++entry) {
@@ -63,7 +79,11 @@ ListStoryChangesReply CacheExchange::make_changes_reply(const ListStoryChangesRe
       break;
     }
     const auto& [record, revision] = entry->second;
-    if (revision > request.known_revision) reply.versions.push_back({record, revision});
+    if (revision > request.known_revision) {
+      reply.versions.push_back({record, revision});
+    } else if (reply.unchanged) {
+      reply.unchanged->stories.push_back(record.story.id);
+    }
   }
   return reply;
 }

@@ -15,7 +15,8 @@ namespace storylog {
 
 // Exchanges story records with the other coordinators.
 //
-// Invariant: another coordinator's confirmation is yielded only after the own cache has all records that it had.
+// Invariant: another coordinator's confirmation is yielded only after the own cache has all records that it had, and
+// none that it knew to be retired.
 class CacheExchange {
  public:
   // Runs when a listing has ended. There is no confirmation if it has failed, or if the peer has none.
@@ -53,6 +54,7 @@ class CacheExchange {
 
   Revision get_revision() const { return std::max(stories_.get_records().get_revision(), peer_revision_); }
   void request_page(const Address& peer, const ListStoryChangesRequest& request, std::optional<ListingResult> result);
+  void remove_retired_stories(const ListStoryChangesRequest& request, const ListStoryChangesReply& reply);
   void finish_listing(const Address& peer, const ListingResult& result);
 
   const NodeContext& node_;

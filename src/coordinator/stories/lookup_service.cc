@@ -198,6 +198,7 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
   if (cached != nullptr && cached->state != StoryState::kCreating) {
     return bypasses_cache ? read_story(cached->story.path) : report_record(*cached);
   }
+  if (!bypasses_cache && context_.stories.has_observed_retirement(story)) return callback(std::optional<StoryRecord>());
   if (pending_path_read_count_ >= kMaxPathReadCount)
     return post_result(context_.node.runtime, callback, make_overload_error());
   if (!bypasses_cache) STORYLOG_COVER("coordinator.story_id_cache_miss");
@@ -218,7 +219,8 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
 void LookupService::get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {
   find_story(request.story, false, [=, this](const Result<std::optional<StoryRecord>>& record) {
     if (!record) return responder.send_error(record.error());
-    GetStoryReply reply{.status = make_story_status(request.story, *record)};
+    GetStoryReply reply{.status = make_story_status(request.story, *record),
+                        .is_unconfirmed = !context_.confirmer.is_confirmed()};
     if (*record && (*record)->state < StoryState::kDeleting) reply.layout = make_story_layout(context_, **record);
     responder.send_reply(reply);
   });

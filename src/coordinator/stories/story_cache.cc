@@ -105,6 +105,20 @@ void StoryCache::observe_story(const StoryRecord& record, Revision revision) {
   records_.observe_record(make_story_key(record.story.path), {record, revision});
 }
 
+void StoryCache::observe_retirement(const std::string& key, Revision revision) {
+  const StoryRecord* record = records_.find_record(key);
+  if (record == nullptr) return;
+  const StoryId story = record->story.id;
+  if (records_.observe_absence(key, revision)) observed_retirements_.insert(story);
+}
+
+// The bound in the registry's record rises above a story's deletion time before that story is retired.
+bool StoryCache::has_retirement_after(Revision revision) const {
+  return std::ranges::any_of(retiring_registry_keys_, [&](const std::string& key) {
+    return records_.get_entries().at(key).revision > revision;
+  });
+}
+
 const StoryRecord* StoryCache::find_story(std::string_view path) const {
   return records_.find_record(make_story_key(path));
 }
@@ -146,6 +160,8 @@ std::vector<StoryUsage> StoryCache::list_largest_stories(size_t max_count) const
 
 void StoryCache::add_to_indexes(const StoryRecord& record) {
   records_by_id_[record.story.id] = &record;
+  if (is_registry_path(record.story.path) && get_retired_through(record) != Timestamp())
+    retiring_registry_keys_.insert(make_story_key(record.story.path));
   if (!is_settled(record) || record.pending_retention) unsettled_stories_.insert(record.story.id);
   if (is_active(record) && record.shards.size() > 1) split_stories_.insert(record.story.id);
   if (!is_listed(record)) return;
@@ -156,6 +172,7 @@ void StoryCache::add_to_indexes(const StoryRecord& record) {
 
 void StoryCache::remove_from_indexes(const StoryRecord& record) {
   records_by_id_.erase(record.story.id);
+  if (is_registry_path(record.story.path)) retiring_registry_keys_.erase(make_story_key(record.story.path));
   unsettled_stories_.erase(record.story.id);
   split_stories_.erase(record.story.id);
   if (!is_listed(record)) return;

@@ -28,6 +28,13 @@ class StoryCache {
   // Takes a record that another coordinator has read or written at `revision`, unless the cache is newer.
   void observe_story(const StoryRecord& record, Revision revision);
 
+  // Removes the record of `key`, which another coordinator lacks at `revision`, unless the cache is newer.
+  void observe_retirement(const std::string& key, Revision revision);
+  // Returns whether observe_retirement has removed the story's record.
+  bool has_observed_retirement(StoryId story) const { return observed_retirements_.contains(story); }
+  // Returns false only if every story that was deleted after `revision` still has its record.
+  bool has_retirement_after(Revision revision) const;
+
   bool is_loaded() const { return records_.is_loaded() && retired_paths_.is_loaded(); }
   // Returns false only if the absence of `path` from the cache is not due to a retirement.
   bool may_be_retired(std::string_view path) const;
@@ -61,6 +68,8 @@ class StoryCache {
   std::unordered_map<StoryId, const StoryRecord*> records_by_id_;
   std::set<StoryId> unsettled_stories_;
   std::set<StoryId> split_stories_;
+  std::set<std::string> retiring_registry_keys_;  // Of the chronicles with retired stories.
+  std::set<StoryId> observed_retirements_;
   std::map<std::string, uint64_t> story_counts_;
   std::unordered_map<StoryId, EventTotals> story_totals_;
   std::map<std::string, EventTotals> chronicle_totals_;

@@ -355,6 +355,9 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
     record.highest_timestamp = std::max(record.highest_timestamp, record.lost_through - 1ns);
   }
   record.last_loss_at = std::max(record.last_loss_at, watermark.last_loss_at);
+  // A merger may publish events of a lost log after the shard was restored.
+  if (record.lost_through != Timestamp() && watermark.max_id_lead > record.max_id_lead)
+    restore_id_lead(record, record.lost_through, watermark.max_id_lead);
   const bool is_trimmed = record.trim_through(watermark.is_deleted ? Timestamp::max() : watermark.published_through);
   const bool extends_wait = watermark.has_pending_lost_events && record.trimmed_through < record.lost_through;
   if (extends_wait) record.lost_events_pending_at = partition_.log.advance_clock();

@@ -15,6 +15,11 @@ void suspend_shard(ShardRecord& record, Timestamp partition_clock) {
   record.successors.clear();
 }
 
+void restore_id_lead(ShardRecord& record, Timestamp end, Duration max_id_lead) {
+  const Duration lead = std::max(max_id_lead, Duration());
+  record.add_future_ids(std::min(end, Timestamp::max() - lead) + lead, std::max(lead, kMaxIdLead));
+}
+
 ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardRequest& request, Timestamp clock_limit) {
   ShardRecord record = suspended != nullptr ? *suspended : ShardRecord{request.story, request.shard};
   record.is_suspended = false;
@@ -56,7 +61,7 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   }
   // The shard counts as unpublished through the lost range, which makes the mergers record it.
   record.highest_timestamp = std::max({Timestamp(), end - 1ns, published_through - 1ns});
-  record.add_future_ids(closed_end, kMaxIdLead);
+  restore_id_lead(record, closed_end, request.max_id_lead);
   record.trim_through(published_through);
   record.skipped_ids_through = std::max(record.skipped_ids_through, published_through);
   // The floor of an ended shard bounds the events of its successors, which may have opened in the lost range.

@@ -9,6 +9,10 @@ namespace storylog::keeper {
 // may have added events, ended the shard or opened it, so it serves nothing until it is restored.
 void suspend_shard(ShardRecord& record, Timestamp partition_clock);
 
+// Records that the generated ids of the events below `end` may be `max_id_lead` after their events. A lost log took
+// that knowledge with it, so it comes from the catalog.
+void restore_id_lead(ShardRecord& record, Timestamp end, Duration max_id_lead);
+
 // Returns the record that replaces a suspended one, or a missing one if `suspended` is null. No entry of the lost log
 // had a clock above `clock_limit`.
 ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardRequest& request, Timestamp clock_limit);

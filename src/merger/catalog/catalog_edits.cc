@@ -89,6 +89,7 @@ bool append_extent(CatalogRecord& record, const Extent& extent) {
   record.extents.push_back(extent);
   record.merged_through = extent.end;
   record.ids_expired_through = std::max(record.ids_expired_through, extent.ids_expired_through);
+  record.max_id_lead = std::max(record.max_id_lead, extent.max_id_lead);
   record_loss(record, extent);
   return true;
 }

@@ -238,8 +238,10 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
       extents.back() = {.start = point->first, .end = end, .empty_through = end};
   }
   record.extents.assign(extents.rbegin(), extents.rend());
-  for (const Extent& extent : extents)
+  for (const Extent& extent : extents) {
     record.ids_expired_through = std::max(record.ids_expired_through, extent.ids_expired_through);
+    record.max_id_lead = std::max(record.max_id_lead, extent.max_id_lead);
+  }
   expire_missing_prefix(record, files, retention_cutoff);
   for (const Extent& extent : record.extents) record_loss(record, extent);
   return record;

@@ -49,6 +49,7 @@ Result<CatalogVersion> assemble_version(StoryId story, const Entries& entries, c
   record->lost_through = head->lost_through;
   record->last_loss_at = head->last_loss_at;
   record->ids_expired_through = head->ids_expired_through;
+  record->max_id_lead = head->max_id_lead;
   record->abandonment_count = head->abandonment_count;
   record->id_slice_bits = head->id_slice_bits;
   const auto add_extents = [&](Extents extents) { std::ranges::copy(extents, std::back_inserter(record->extents)); };
@@ -163,6 +164,7 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   head.lost_through = record.lost_through;
   head.last_loss_at = record.last_loss_at;
   head.ids_expired_through = record.ids_expired_through;
+  head.max_id_lead = record.max_id_lead;
   head.abandonment_count = record.abandonment_count;
   head.id_slice_bits = record.id_slice_bits;
   head.totals = count_retained_events(record);

@@ -135,11 +135,13 @@ void MergeScheduler::apply_records(const std::set<StoryId>& requested_ids, const
 }
 
 void MergeScheduler::notify_keepers(StoryId id, StoryPlan& plan) {
+  const CatalogRecordPointer record = tiers_.catalog.find_cached_record(id);
   const StoryWatermark watermark{.story = id,
                                  .published_through = plan.get_watermark(),
                                  .lost_through = plan.get_lost_through(),
                                  .has_pending_lost_events = plan.has_pending_lost_events(),
-                                 .last_loss_at = plan.get_last_loss_at()};
+                                 .last_loss_at = plan.get_last_loss_at(),
+                                 .max_id_lead = record ? record->max_id_lead : Duration()};
   std::set<PartitionId> partitions = plan.take_partitions_to_trim();
   if (watermark.has_pending_lost_events) {
     STORYLOG_COVER("merger.lost_events_announced");

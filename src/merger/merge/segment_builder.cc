@@ -16,6 +16,15 @@ constexpr Duration kMaxReadDuration = 2s;
 constexpr size_t kReadConcurrency = 16;
 constexpr size_t kMaxQueuedBuildCount = 16;
 
+Duration compute_max_id_lead(std::span<const EventView> events) {
+  Duration max_lead{};
+  for (const EventView& event : events) {
+    const std::optional<GeneratedId> id = parse_generated_id(event.operation_id);
+    if (id && id->time > event.timestamp + kMaxIdLead) max_lead = std::max(max_lead, id->time - event.timestamp);
+  }
+  return max_lead;
+}
+
 SegmentFileDraft encode_segments(const std::vector<PendingRangeContent>& contents) {
   std::vector<EncodedSegment> segments;
   size_t size_bytes = 0;
@@ -31,6 +40,7 @@ SegmentFileDraft encode_segments(const std::vector<PendingRangeContent>& content
     draft.table.entries.back().extent.is_lost = contents[index].is_lost;
     draft.table.entries.back().extent.last_loss_at = contents[index].last_loss_at;
     draft.table.entries.back().extent.ids_expired_through = contents[index].ids_expired_through;
+    draft.table.entries.back().extent.max_id_lead = compute_max_id_lead(contents[index].events);
   }
   draft.finish_content();
   return draft;

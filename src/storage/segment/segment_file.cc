@@ -58,6 +58,7 @@ void inherit_source_state(Extent& copy, std::span<const Extent> sources) {
     STORYLOG_CHECK(source.is_lost == copy.is_lost, "only some sources from {} on are lost", copy.start);
     copy.last_loss_at = std::max(copy.last_loss_at, source.last_loss_at);
     copy.ids_expired_through = std::max(copy.ids_expired_through, source.ids_expired_through);
+    copy.max_id_lead = std::max(copy.max_id_lead, source.max_id_lead);
   }
 }
 

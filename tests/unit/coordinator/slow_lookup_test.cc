@@ -130,6 +130,43 @@ TEST_P(SlowLookupTest, ReturnsNoExpiredEventIfOnlyTheKeepersReachACoordinator) {
   for (int index = 0; index < 15; ++index, simulator_.run_for(1s)) expect_operation_ids(GetParam(), {});
 }
 
+// The keepers reach only a coordinator that is cut off, and their reads of the metadata store take longer than its
+// reply.
+class UnconfirmedRelayTest : public SlowLookupTest {
+ protected:
+  void cache_layout_and_cut_off_coordinator(const std::function<void()>& change) {
+    use_coordinator(1);
+    expect_operation_ids(GetParam(), {"first"});
+    Session* reader = session_;
+    cut_off_first_coordinator(true);
+    change();
+    session_ = reader;
+    cut_link("client-of-1-1", coordinator_names_[1]);
+    for (simulation::Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kKeeper) continue;
+      for (size_t index = 1; index < coordinator_names_.size(); ++index)
+        cut_link(host.get_name(), coordinator_names_[index]);
+    }
+    simulator_.get_metadata().get_faults().latency = {400ms, 400ms};
+    simulator_.run_for(10s);
+  }
+};
+
+TEST_P(UnconfirmedRelayTest, ReturnsNoExpiredEvent) {
+  create_story_with_event(15s);
+  cache_layout_and_cut_off_coordinator([&] { simulator_.run_for(10s); });
+  for (int index = 0; index < 5; ++index, simulator_.run_for(1s)) expect_operation_ids(GetParam(), {});
+}
+
+TEST_P(UnconfirmedRelayTest, MissesNoDeletion) {
+  create_story_with_event(0s);
+  cache_layout_and_cut_off_coordinator([&] { begin_deletion(); });
+  EXPECT_THAT(replay_operation_ids(GetParam(), {.start = Timestamp()}),
+              testing::AnyOf(FailsWith(ErrorCode::kExpired), FailsWith(ErrorCode::kUnavailable)));
+}
+
+INSTANTIATE_TEST_SUITE_P(Sources, UnconfirmedRelayTest, testing::Values("lab/sweep", "lab"));
+
 TEST_P(SlowLookupTest, UsesTheCachedLayoutSoonAfterTheMetadataStoreAndAllCoordinatorsHaveStopped) {
   create_story_with_event(0s);
   expect_operation_ids(GetParam(), {"first"});

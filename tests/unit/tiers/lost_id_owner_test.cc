@@ -166,5 +166,30 @@ TEST_F(LostIdOwner, FindsAPublishedGeneratedIdFromAClockThatIsAhead) {
   EXPECT_TRUE(late_retry->duplicate);
 }
 
+TEST_F(LostIdOwner, RefusesADroppedGeneratedIdFromAClockThatIsAhead) {
+  scenario_.keeper_count = 8;
+  options_.collect_interval = 1s;
+  start_cluster({.retention = 5s});
+  const auto append_id = [&](const std::string& operation_id) {
+    std::optional<AppendResult> result;
+    writer_->append_event({.operation_id = operation_id}, [&](const AppendResult& appended) { result = appended; });
+    simulator_.run_until([&] { return result.has_value(); }, 10min);
+    return result.value();
+  };
+  const std::string future_id = format_generated_id({session_->estimate_cluster_time() + 2min, WriterId{1}});
+  ASSERT_TRUE(append_id(future_id));
+  append_events();
+  wait_until_merged();
+  lose_owner_partition();
+  simulator_.run_for(40s);
+  const AppendResult retry = append_id(future_id);
+  ASSERT_FALSE(retry);
+  EXPECT_EQ(retry.error().code, ErrorCode::kExpired) << retry.error().message;
+
+  // The lead stops applying once the time of every id that the lost log may have had has passed.
+  simulator_.run_for(3min);
+  EXPECT_TRUE(append_id(format_generated_id({session_->estimate_cluster_time(), WriterId{2}})));
+}
+
 }  // namespace
 }  // namespace storylog::simulation

@@ -1,6 +1,4 @@
 // Deleted stories leave the metadata store, and every answer stays the same.
-#include <gtest/gtest-spi.h>
-
 #include "archive_reader/archive_replay.h"
 #include "client/read/range_reader.h"
 #include "coordinator/stories/story_cache.h"
@@ -237,9 +235,11 @@ TEST_F(StoryRetirement, RecoveryNeedsNoUnreadableObjectOfARetiredStory) {
   EXPECT_EQ(check_files(), "success");
 }
 
-TEST_F(StoryRetirement, KnownIssueCoordinatorLearnsAMissedDeletionFromItsPeers) {
+TEST_F(StoryRetirement, CoordinatorLearnsAMissedDeletionFromItsPeers) {
   scenario_.coordinator_count = 3;
   start_and_archive_events();
+  const StoryId live_story = call_coordinator(ResolveStoryRequest{"project/live", true})->layout.story.id;
+  simulator_.run_for(1s);
   SimulatedNetwork& network = simulator_.get_network();
   network.cut_link("coordinator-2", SimulatedMetadata::kMachineName);
   network.cut_link(SimulatedMetadata::kMachineName, "coordinator-2");
@@ -251,11 +251,12 @@ TEST_F(StoryRetirement, KnownIssueCoordinatorLearnsAMissedDeletionFromItsPeers) 
   simulator_.run_for(30s);
   const Result<GetStoryStatusesReply> reply = wait_for_result<GetStoryStatusesReply>([&](auto callback) {
     session_->get_rpc_client().call(cluster_->get_coordinators().at(2),
-                                    GetStoryStatusesRequest{.stories = {layout_.story.id}}, 10s, callback);
+                                    GetStoryStatusesRequest{.stories = {layout_.story.id, live_story}}, 10s, callback);
   });
   ASSERT_TRUE(reply) << reply.error().message;
   ASSERT_TRUE(reply->is_confirmed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reply->statuses.at(0).is_deleted), "is_deleted");
+  EXPECT_TRUE(reply->statuses.at(0).is_deleted);
+  EXPECT_FALSE(reply->statuses.at(1).is_deleted);
 }
 
 }  // namespace
