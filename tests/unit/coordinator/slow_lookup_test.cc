@@ -161,6 +161,10 @@ TEST_P(UnconfirmedRelayTest, ReturnsNoExpiredEvent) {
 TEST_P(UnconfirmedRelayTest, MissesNoDeletion) {
   create_story_with_event(0s);
   cache_layout_and_cut_off_coordinator([&] { begin_deletion(); });
+  for (simulation::Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kKeeper) heal_link(host.get_name(), coordinator_names_[0]);
+  }
+  simulator_.run_for(10s);
   EXPECT_THAT(replay_operation_ids(GetParam(), {.start = Timestamp()}),
               testing::AnyOf(FailsWith(ErrorCode::kExpired), FailsWith(ErrorCode::kUnavailable)));
 }
