@@ -46,6 +46,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [keeper-state](keeper-state.md): The keeper's index, id table and snapshots
 - [id-registration](id-registration.md): Order and deduplication on a split story
 - [buffered-ids](buffered-ids.md): Indexing small segments without a file for each
+- [id-eviction](id-eviction.md): Copies of id files in the archive, for idle stories and absent holders
 - [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced

@@ -31,9 +31,3 @@ changes, and 48 the archive's marker, which is read before and after each listin
 ## Not measured
 
 A year of 60 stories, packs of full size, real S3, and the rate of copying an index of gigabytes.
-
-## Not built
-
-Idle id indexes were to move to the archive after three days, so that the mergers' disks would level off at 34 TB. They still keep 73 bytes for every retained id.
-A plan: an `IdFile` whose blocks are in the archive, marked by an empty local file, so that announcements and copies treat the range as indexed. Its searches must
-not use the threads of `FindIds`, and its objects need a collector that both holders agree on.

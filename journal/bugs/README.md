@@ -7,12 +7,9 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
 - [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost
-- [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator did not learn of a retired story from its peers
-- [keeper-relays-unconfirmed-reply](keeper-relays-unconfirmed-reply.md): A keeper relayed the reply of a coordinator that was cut off
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
@@ -263,6 +260,7 @@ Each call site chose its own fallback peer.
 - [host-name-not-hedged](host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
 - [isolated-etcd-member-behind-host-name](isolated-etcd-member-behind-host-name.md): With one host name for all etcd members, nodes stayed with an isolated member
 - [keeper-cannot-reach-own-address](keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
+- [keeper-relays-unconfirmed-reply](keeper-relays-unconfirmed-reply.md): A keeper relayed the reply of a coordinator that was cut off
 - [last-attempt-hides-cause](last-attempt-hides-cause.md): An unanswered last attempt hid the cause of a failed call
 - [leader-without-incoming-connections](leader-without-incoming-connections.md): A leader whose port dropped all incoming packets was never replaced
 - [long-replay-without-coordinators](long-replay-without-coordinators.md): Without coordinators, a long replay is about 10 times slower
@@ -270,6 +268,7 @@ Each call site chose its own fallback peer.
 - [no-failover-behind-nat](no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader was not replaced
 - [one-bad-certificate](one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [paused-coordinator-blocks-host-name](paused-coordinator-blocks-host-name.md): One paused coordinator blocked new clients whose endpoint was one name for all coordinators
+- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator did not learn of a retired story from its peers
 - [reused-address-keeps-node-live](reused-address-keeps-node-live.md): A dead node counted as live if another one had its address
 - [revocation-announcement](revocation-announcement.md): A node without etcd kept a revoked token
 - [short-writers-keep-removed-shard](short-writers-keep-removed-shard.md): Writers with a timeout below 1 s never replaced a removed shard in the client's cache
@@ -309,6 +308,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [equal-timestamps](equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [full-archive-prevents-repair](full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
+- [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack

@@ -1,4 +1,4 @@
-# Lookups wait for a rebuild of the id index (open)
+# Lookups waited for a rebuild of the id index
 
 **Found** by a reading of the design, and listed as a known defect of 0.3.0.
 
@@ -11,6 +11,6 @@ segments. In the simulator, one retry waited for 107 archive reads after 100 rou
 |---|---|
 | Read a manifest's joined copy instead of its segments | Tried: 17 and 23 reads. Not kept, because only manifests of up to 1 MiB have one, so it does nothing for the large stories whose rebuild takes long |
 | A third holder | Not built. It needs half as much disk space again, and only moves the wait to the third failure |
-| Sorted ids in the archive | Not built. It is a new stored format with its own compaction, like the [one that the index replaced](../id-runs.md) |
+| Sorted ids in the archive | Chosen. They are [copies of the id files](../id-eviction.md), so they need no format or compaction of their own |
 
-**Test.** `IdIndexTest.KnownIssueLookupReadsFewSegmentsWhileBothHoldersAreDown` is expected to fail.
+**Test.** `IdIndexTest.LookupReadsFewSegmentsWhileBothHoldersAreDown`.

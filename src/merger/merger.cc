@@ -3,6 +3,7 @@
 #include "core/logging.h"
 #include "merger/ids/id_file_server.h"
 #include "merger/ids/id_maintainer.h"
+#include "merger/ids/id_object_collector.h"
 #include "merger/ids/id_service.h"
 #include "merger/ids/old_id_file_collector.h"
 #include "merger/maintenance/archive_collector.h"
@@ -74,8 +75,11 @@ struct Merger::Components {
   IdSectionReader id_sections{tiers};
   IdIndex id_index{tiers};
   IdFileServer id_file_server{tiers, id_index};
-  IdIndexer id_indexer{tiers, id_sections, id_index};
-  IdService id_service{tiers, id_index, id_indexer, scans};
+  IdArchive id_archive{tiers, id_index};
+  IdEvictor id_evictor{tiers, id_index, id_archive};
+  IdObjectCollector id_object_collector{tiers};
+  IdIndexer id_indexer{tiers, id_sections, id_index, id_archive};
+  IdService id_service{tiers, id_index, id_indexer, id_archive, id_evictor, scans};
   IdMaintainer id_maintainer{tiers, id_index, id_indexer};
   OldIdFileCollector old_id_files{tiers};
   LostSegmentService lost_segments{tiers, id_sections};

@@ -16,6 +16,7 @@ struct MergerOptions {
   Duration archive_grace = 2min;
   Duration repair_after = 30s;
   Duration collect_interval = 1min;
+  Duration evict_ids_after = 72h;
   Duration scrub_interval{};  // Zero is automatic; see scrub_pace.h.
   uint64_t thread_count = 4;
   uint64_t disk_reserve_bytes = 512 * kMiB;
@@ -24,6 +25,7 @@ struct MergerOptions {
   uint64_t min_sliced_id_count = uint64_t{1} << 26;
   uint64_t ids_per_second_per_slice = 25'000;
   uint64_t max_ids_per_slice = uint64_t{1} << 32;  // Id files of 157 GB.
+  Duration max_id_upload_interval = 3h;            // Only tests change it.
 
   uint64_t permanent_pack_bytes = 32 * kMiB;
   // A replaced pack stays for this many grace periods, so that backups and offline reads rarely miss it. Only tests
@@ -35,6 +37,9 @@ struct MergerOptions {
 
   // Of a merger's own files, whose reads cost no archive traffic.
   Duration get_local_scrub_interval() const { return scrub_interval > 0s && scrub_interval < 1h ? scrub_interval : 1h; }
+
+  // Bounds the ids that a merger must read from packs if no merger has a story's id files.
+  Duration get_id_upload_interval() const { return std::min(max_id_upload_interval, evict_ids_after / 4); }
 
   // A pack also takes the merged extents that end this long after an overdue one.
   Duration get_pack_lookahead() const { return std::max<Duration>(10min, archive_after / 4); }
@@ -60,6 +65,8 @@ struct MergerOptions {
         {"tiers.scrub_interval", &scrub_interval,
          "Time in which the mergers read the whole archive once; with 0s, it grows with the archive from 1h to 365d",
          "0s..3650d"},
+        {"tiers.evict_ids_after", &evict_ids_after,
+         "Time without an append or lookup after which a story's id index is kept only in the archive", "1s..3650d"},
         {"merger.thread_count", &thread_count, "Threads for compression, and as many for decompression", "1..64"},
         {"merger.read_slice_bytes", &read_slice_bytes,
          "Minimum size of the slices that a client fetches from several mergers at once", "1..1TiB"},

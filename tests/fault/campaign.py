@@ -27,6 +27,8 @@ from fault.reader_faults import (
     replay_without_leader_link,
 )
 from fault.recorded_load import run_checked_load
+from support.cluster import reserve_ports
+from support.minio import MinioServer
 
 SETTING_CHOICES = {
     "stories.retention": ["0s", "6h"],  # No round lasts that long, so the checker requires every event.
@@ -40,6 +42,8 @@ SETTING_CHOICES = {
     "keeper.snapshot_interval": ["500ms", "10s"],
     "balancer.replace_after": ["3s", "45s"],
 }
+# These are drawn by another generator, so that earlier seeds keep their faults.
+ID_EVICTION_CHOICES = ["1s", "8s", "3d"]
 
 
 def print_step(*words):
@@ -328,9 +332,26 @@ def draw_machines(generator, node_counts):
     return {name: generator.choice(labels) for name in names} | fixed_labels
 
 
-def run_round(directory, seed, duration_seconds, events_per_second, fault_names, network):
+@contextlib.contextmanager
+def run_archive_server(directory, archive_kind):
+    """Yields None for a directory."""
+    if archive_kind == "directory":
+        yield None
+        return
+    with reserve_ports() as port:
+        server = MinioServer(directory / "minio", port)
+        server.start_process()
+        try:
+            yield server
+        finally:
+            server.kill_process()
+
+
+def run_round(directory, seed, duration_seconds, events_per_second, fault_names, network, archive_server):
     generator = random.Random(seed)
     settings = {key: generator.choice(values) for key, values in SETTING_CHOICES.items()}
+    settings["tiers.evict_ids_after"] = random.Random(f"eviction {seed}").choice(ID_EVICTION_CHOICES)
+    settings |= archive_server.get_settings() if archive_server else {}
     node_counts = {
         "keepers": generator.randint(3, 6),
         "mergers": generator.randint(2, 3),
@@ -342,6 +363,7 @@ def run_round(directory, seed, duration_seconds, events_per_second, fault_names,
         node_counts |= {"zones": 3, "mergers": generator.randint(3, 4), "coordinators": 3, "etcd_members": 3}
     print_step(f"round with seed {seed} in {directory}:", node_counts, settings, machines)
     with run_fault_cluster(directory, settings, machines=machines, **node_counts) as cluster:
+        cluster.archive_server = archive_server
         if network:
             network.attach_cluster(cluster)
         with (
@@ -367,6 +389,7 @@ def main():
     parser.add_argument("--round-duration", type=int, default=120, help="seconds of faults per cluster")
     parser.add_argument("--rate", type=int, default=5000, help="events per second")
     parser.add_argument("--faults", nargs="+", default=[], help="inject only these faults, such as fail_id_owner")
+    parser.add_argument("--archive", choices=["directory", "minio"], default="directory", help="the archive's store")
     options = parser.parse_args()
     with PrivateNetwork() if can_filter_packets() else contextlib.nullcontext() as network:
         if not network:
@@ -374,7 +397,8 @@ def main():
         for seed, start_seconds in enumerate(range(0, options.duration, options.round_duration), options.seed):
             directory = Path(tempfile.mkdtemp(prefix=f"storylog-campaign-{seed}-"))
             duration_seconds = min(options.round_duration, options.duration - start_seconds)
-            run_round(directory, seed, duration_seconds, options.rate, options.faults, network)
+            with run_archive_server(directory, options.archive) as server:
+                run_round(directory, seed, duration_seconds, options.rate, options.faults, network, server)
             shutil.rmtree(directory)
 
 

@@ -13,6 +13,7 @@ from pathlib import Path
 from support.cli import REPOSITORY_ROOT, run_storylog
 from support.cluster import LocalCluster, run_cluster
 from support.etcd import EtcdOperator
+from support.minio import BUCKET
 from support.waiting import wait_until
 
 TEST_BINARY_DIRECTORY = REPOSITORY_ROOT / "build/release/test_bin"
@@ -50,6 +51,7 @@ class FaultCluster(LocalCluster):
     def __init__(self, directory, base_port):
         super().__init__(directory, base_port)
         self.group_ids = {}  # By node name; applied when the node restarts.
+        self.archive_server = None  # A MinioServer, unless the archive is a directory.
         self.fault_directory = directory / "faults"
         self.fault_directory.mkdir(parents=True)
 
@@ -191,7 +193,11 @@ class FaultCluster(LocalCluster):
 
     @contextlib.contextmanager
     def keep_archive_unmounted(self):
-        """Replaces the archive with an empty directory."""
+        """Replaces the archive with an empty directory, or kills its server."""
+        if self.archive_server:
+            with self.archive_server.keep_killed():
+                yield
+            return
         archive = self.directory / "archive"
         moved_archive = archive.rename(self.fault_directory / "archive")
         archive.mkdir(exist_ok=True)
@@ -214,9 +220,14 @@ class FaultCluster(LocalCluster):
 
     def lose_recent_uploads(self, generator):
         """Deletes or truncates the archive's newest objects, as its server's power loss does. Returns their paths."""
-        with self.keep_paused(*(node["name"] for node in self.list_nodes("merger") if node["pid"])):
+        server = self.archive_server
+        directory = server.directory / "data" / BUCKET if server else self.directory / "archive"
+        with (
+            self.keep_paused(*(node["name"] for node in self.list_nodes("merger") if node["pid"])),
+            server.keep_killed() if server else contextlib.nullcontext(),
+        ):
             synced_time = time.time() - ARCHIVE_UNSYNCED_SECONDS
-            objects = [path for path in (self.directory / "archive").rglob("*") if path.is_file()]
+            objects = [path for path in directory.rglob("*") if path.is_file()]
             paths = [path for path in objects if path.suffix != ".tmp" and path.stat().st_mtime > synced_time]
             for path in paths:
                 if generator.random() < 0.5:

@@ -1,5 +1,6 @@
 """Runs a MinIO server on loopback."""
 
+import contextlib
 import os
 import subprocess
 from xml.etree import ElementTree
@@ -57,3 +58,9 @@ class MinioServer:
     def kill_process(self):
         self.process.kill()
         self.process.wait()
+
+    @contextlib.contextmanager
+    def keep_killed(self):
+        self.kill_process()
+        yield
+        self.start_process()

@@ -49,6 +49,13 @@ class Archive {
         *maintenance_pool_, [this, job = std::move(job)]() -> Result<T> { return job(*store_); }, callback);
   }
 
+  // Like run_maintenance_job, for a job that a client waits for.
+  template <typename T, typename Job>
+  void run_read_job(Job job, const Callback<T>& callback) {
+    run_job(
+        *read_pool_, [this, job = std::move(job)]() -> Result<T> { return job(*store_); }, callback);
+  }
+
  private:
   template <typename T, typename Job>
   void run_job(WorkerPool& pool, Job job, const Callback<T>& callback) {

@@ -10,7 +10,7 @@ constexpr size_t kBlocksPerPage = 256;
 std::vector<IdFilePointer> select_consecutive_files(const IdSliceState& state, Timestamp start) {
   std::vector<IdFilePointer> selected;
   for (const IdFilePointer& id_file : state.id_files) {
-    if (id_file->is_damaged || !id_file->range.contains(start)) continue;
+    if (id_file->is_damaged || id_file->is_evicted || !id_file->range.contains(start)) continue;
     selected.push_back(id_file);
     start = id_file->range.end;
   }
@@ -73,7 +73,7 @@ IdFilePointer IdFileServer::find_file(const ListedIdFile& listed) const {
   if (const auto pinned = pinned_files_.find(listed.nonce); pinned != pinned_files_.end())
     return pinned->second.id_file;
   for (const IdFilePointer& id_file : index_.get_state(listed.slice).id_files) {
-    if (id_file->nonce == listed.nonce) return id_file;
+    if (id_file->nonce == listed.nonce && !id_file->is_evicted) return id_file;
   }
   return nullptr;
 }

@@ -157,6 +157,12 @@ void IdIndex::add_file(const IdFilePointer& id_file) {
   remove_obsolete_files(id_file->slice);
 }
 
+void IdIndex::add_evicted_file(const IdFilePointer& id_file) {
+  // The job's reference delays a removal until the local file exists.
+  write_pool_->submit_job([this, id_file] { directory_.record_evicted_file(*id_file); }, [] {});
+  add_file(id_file);
+}
+
 void IdIndex::count_searched_ids(IdSlice slice, size_t id_count) {
   if (id_files_.contains(slice)) searched_id_counts_[slice] += id_count;
 }
@@ -166,6 +172,9 @@ void IdIndex::start_compaction(IdSlice slice) {
   Timestamp compacting_through;
   for (auto [compaction, end] = compaction_ends_.equal_range(slice); compaction != end; ++compaction)
     compacting_through = std::max(compacting_through, compaction->second);
+  for (const IdFilePointer& id_file : state.id_files) {
+    if (id_file->is_evicted) compacting_through = std::max(compacting_through, id_file->range.end);
+  }
   std::erase_if(state.id_files, [&, indexed_through = state.get_indexed_through()](const IdFilePointer& id_file) {
     return id_file->range.end <= compacting_through || id_file->range.end > indexed_through;
   });

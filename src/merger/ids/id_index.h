@@ -50,6 +50,8 @@ class IdIndex {
   void add_ids(IdFileDirectory::Draft draft, const Callback<void>& callback);
   // `id_file` is complete in get_directory.
   void add_file(const IdFilePointer& id_file);
+  // `id_file` is complete in the archive.
+  void add_evicted_file(const IdFilePointer& id_file);
   // Makes a slice that is searched for most new ids keep fewer files, at the cost of more writes.
   void count_searched_ids(IdSlice slice, size_t id_count);
   // Call it after a read of the slice's files has failed.

@@ -22,10 +22,11 @@ bool has_few_merged_segments(const CatalogRecord& record, Timestamp start) {
 
 }  // namespace
 
-IdIndexer::IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index)
+IdIndexer::IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index, IdArchive& archive)
     : tiers_(tiers),
       sections_(sections),
       index_(index),
+      archive_(archive),
       update_steps_(kMaxUpdateStepCount),
       rebuild_steps_(kMaxRebuildStepCount) {
   tiers.server.register_handler<IndexIdsRequest>(std::bind_front(&IdIndexer::index_slices, this));
@@ -117,8 +118,12 @@ void IdIndexer::run_rebuild_step(IdSlice slice, const Callback<void>& callback) 
     index_.apply_record(slice.story, **record);
     if (index_.get_state(slice).get_indexed_through() != start) return callback({});
     if (has_few_merged_segments(**record, start)) return index_listed_segments(slice, callback);
+    const auto on_added = [=, this](const Result<void>& added) {
+      added ? callback(added) : index_listed_segments(slice, callback);
+    };
+    const bool may_be_uploaded = tiers_.archive.is_configured() && start < get_archived_through(**record);
     copier_.copy_files(slice, [=, this](const Result<void>& copied) {
-      copied ? callback(copied) : index_listed_segments(slice, callback);
+      copied || !may_be_uploaded ? on_added(copied) : archive_.adopt_files(slice, on_added);
     });
   });
 }

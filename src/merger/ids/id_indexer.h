@@ -1,15 +1,16 @@
 #pragma once
 
+#include "merger/ids/id_archive.h"
 #include "merger/ids/id_file_copier.h"
 #include "merger/ids/id_section_reader.h"
 
 namespace storylog {
 
 // Extends this merger's IdIndex with the id sections of new segments, and with other mergers' id files. It reads
-// archived id sections only if no merger has their ids. Serves IndexIdsRequest.
+// archived id sections only if neither a merger nor the archive has an id file with their ids. Serves IndexIdsRequest.
 class IdIndexer {
  public:
-  IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index);
+  IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index, IdArchive& archive);
 
   // Succeeds once the slice is indexed through the published `end`. Starts no further step after `deadline`,
   // and waits at most kIdRequestTimeout longer for a running one.
@@ -32,6 +33,7 @@ class IdIndexer {
   Tiers& tiers_;
   IdSectionReader& sections_;
   IdIndex& index_;
+  IdArchive& archive_;
   IdFileCopier copier_{tiers_, index_};
   // A slice has one step at a time. Those for new segments never queue behind a rebuild, which can take minutes.
   RequestCoalescer<IdSlice, void> update_steps_;

@@ -223,6 +223,8 @@ uint8_t IdMaintainer::plan_slice_bits(StoryId story) const {
     for (const IdFilePointer& id_file : id_files) id_count += id_file->id_count;
     slice_bits = std::max(slice_bits, slice.bit_count);
     if (id_count << slice.bit_count < tiers_.options.min_sliced_id_count) continue;
+    // The new slices are copied from local files.
+    if (std::ranges::any_of(id_files, &IdFile::is_evicted)) continue;
     while (slice_bits < kMaxIdSliceBits &&
            id_count >> (slice_bits - slice.bit_count) >= tiers_.options.max_ids_per_slice)
       ++slice_bits;

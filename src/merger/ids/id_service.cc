@@ -16,12 +16,28 @@ Result<void> check_pending_count(size_t request_count) {
   return make_error(ErrorCode::kOverloaded, "{} id lookups are pending", request_count);
 }
 
+bool may_have_ids(const IdFile& id_file, const IdSearch& search) {
+  return id_file.range.end > std::max(search.range.start, search.indexed_range.start) &&
+         id_file.range.start < search.indexed_range.end;
+}
+
+std::vector<IdFilePointer> list_evicted_files(const IdSliceState& state, const IdSearch& search) {
+  std::vector<IdFilePointer> id_files;
+  std::ranges::copy_if(state.id_files, std::back_inserter(id_files), [&](const IdFilePointer& id_file) {
+    return id_file->needs_archive() && may_have_ids(*id_file, search);
+  });
+  return id_files;
+}
+
 }  // namespace
 
-IdService::IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, ScanPool& scans)
+IdService::IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, IdArchive& archive, IdEvictor& evictor,
+                     ScanPool& scans)
     : tiers_(tiers),
       index_(index),
       indexer_(indexer),
+      archive_(archive),
+      evictor_(evictor),
       scanner_(tiers, scans),
       search_pool_(tiers.runtime.create_worker_pool("id-search", kSearchThreadCount)),
       filter_pool_(tiers.runtime.create_worker_pool("id-filter", 1)) {
@@ -39,7 +55,7 @@ void IdService::find_ids(FindIdsRequest request, const Responder<FindIdsReply>& 
   if (auto admitted = check_pending_count(pending_find_count_); !admitted)
     return responder.send_error(admitted.error());
   ++pending_find_count_;
-  run_lookups(std::move(request.searches), [this, responder](std::vector<Lookup> lookups) {
+  run_lookups(std::move(request.searches), {}, [this, responder](std::vector<Lookup> lookups) {
     --pending_find_count_;
     FindIdsReply reply;
     for (Lookup& lookup : lookups) reply.results.push_back(std::move(lookup.result));
@@ -85,8 +101,24 @@ void IdService::attempt_read(const IdSearch& search, Freshness freshness, Monoto
         });
   };
   prepare_index(search.slice, search.indexed_range.end, freshness, [=, this](const Result<void>& prepared) {
-    prepared ? run_lookups({search}, read_events) : callback(prepared.error());
+    if (!prepared) return callback(prepared.error());
+    search_evicted_files(search, deadline, [=, this](const Result<IdArchive::Matches>& matches) {
+      matches ? run_lookups({search}, *matches, read_events) : callback(matches.error());
+    });
   });
+}
+
+void IdService::search_evicted_files(const IdSearch& search, MonotonicTime deadline,
+                                     const Callback<IdArchive::Matches>& callback) {
+  const IdSliceState state = index_.get_state(search.slice);
+  const std::vector<IdFilePointer> id_files = list_evicted_files(state, search);
+  if (id_files.empty()) return callback(IdArchive::Matches());
+  evictor_.record_lookup(search.slice, state);
+  std::vector<IdKey> keys;
+  keys.reserve(search.ids.size());
+  for (const SearchedId& id : search.ids) keys.push_back(make_id_key(id.fingerprint));
+  std::ranges::sort(keys);
+  archive_.find_keys(id_files, std::move(keys), deadline, callback);
 }
 
 // The indexer and the scanner use the catalog's cached record, which may have been replaced during the search.
@@ -115,7 +147,9 @@ void IdService::send_filter_part(const GetIdFilterRequest& request, const Respon
   if (state.story_slice_bits > 0) return responder.send_reply({});
   if (state.get_indexed_through() < request.end)
     return responder.send_error({ErrorCode::kUnavailable, "an id file must be rebuilt"});
+  evictor_.record_lookup({request.story}, state);
   std::erase_if(state.id_files, [&](const IdFilePointer& id_file) { return id_file->range.start >= request.end; });
+  if (std::ranges::any_of(state.id_files, &IdFile::needs_archive)) return responder.send_reply({});
   uint64_t id_count = 0;
   for (const IdFilePointer& id_file : state.id_files) id_count += id_file->id_count;
   const size_t block_count = request.part_index == 0 ? count_filter_blocks(id_count) : request.block_count;
@@ -132,13 +166,19 @@ void IdService::send_filter_part(const GetIdFilterRequest& request, const Respon
       });
 }
 
-void IdService::run_lookups(std::vector<IdSearch> searches, std::function<void(std::vector<Lookup>)> callback) {
+void IdService::run_lookups(std::vector<IdSearch> searches, const IdArchive::Matches& matches,
+                            std::function<void(std::vector<Lookup>)> callback) {
   std::vector<Lookup> lookups;
   lookups.reserve(searches.size());
   for (IdSearch& search : searches) {
     const IdSlice slice = search.slice;
     index_.count_searched_ids(slice, search.ids.size());
-    lookups.push_back({std::move(search), index_.get_state(slice)});
+    IdSliceState state = index_.get_state(slice);
+    evictor_.record_lookup(slice, state);
+    for (IdFilePointer& id_file : state.id_files) {
+      if (const auto match = matches.find(id_file); match != matches.end()) id_file = match->second;
+    }
+    lookups.push_back({std::move(search), std::move(state)});
   }
   search_pool_->compute_result(
       [this, lookups = std::move(lookups)]() mutable {
@@ -165,6 +205,7 @@ IdSearchStatus IdService::run_lookup(Lookup& lookup) const {
     return is_far_behind ? IdSearchStatus::kNotIndexed : IdSearchStatus::kNeedsRead;
   }
   search.range.start = std::max(search.range.start, lookup.state.expired_through);
+  if (!list_evicted_files(lookup.state, search).empty()) return IdSearchStatus::kNeedsRead;
   if (!search_id_files(lookup)) return IdSearchStatus::kNotIndexed;
   for (const SearchedId& id : search.ids) {
     if (id.id_time <= Timestamp() || id.id_time > Timestamp::max() - kMaxIdLag) continue;
@@ -178,7 +219,6 @@ IdSearchStatus IdService::run_lookup(Lookup& lookup) const {
 // An id repeats if it was used again after its event expired or was lost, so the newest location decides.
 Result<void> IdService::search_id_files(Lookup& lookup) const {
   const IdSearch& search = lookup.search;
-  const Timestamp start = std::max(search.range.start, search.indexed_range.start);
   // An event may have become part of a lost range after it was indexed. Its id is then free again.
   const Timestamp lost_through = lookup.state.lost_through.value_or(Timestamp::max());
   std::vector<IdFingerprint> remaining_ids(search.ids.size());
@@ -204,7 +244,7 @@ Result<void> IdService::search_id_files(Lookup& lookup) const {
   };
   const std::vector<IdFilePointer>& id_files = lookup.state.id_files;
   for (auto id_file = id_files.rbegin(); id_file != id_files.rend() && !remaining_ids.empty(); ++id_file) {
-    if ((*id_file)->range.end <= start || (*id_file)->range.start >= search.indexed_range.end) continue;
+    if (!may_have_ids(**id_file, search)) continue;
     keys.resize(remaining_ids.size());
     std::ranges::transform(remaining_ids, keys.begin(), make_id_key);
     matches.clear();

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "merger/ids/event_id_scanner.h"
+#include "merger/ids/id_evictor.h"
 #include "merger/ids/id_indexer.h"
 
 namespace storylog {
@@ -10,7 +11,7 @@ namespace storylog {
 // Serves the keepers' requests of schema/id_messages.h.
 class IdService {
  public:
-  IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, ScanPool& scans);
+  IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, IdArchive& archive, IdEvictor& evictor, ScanPool& scans);
 
  private:
   // One IdSearch on one state of the index.
@@ -29,7 +30,11 @@ class IdService {
   void send_filter_part(const GetIdFilterRequest& request, const Responder<GetIdFilterReply>& responder);
   // Applies the story's catalog record, and then indexes the slice through `end` unless the story has more slices.
   void prepare_index(IdSlice slice, Timestamp end, Freshness freshness, const Callback<void>& callback);
-  void run_lookups(std::vector<IdSearch> searches, std::function<void(std::vector<Lookup>)> callback);
+  void search_evicted_files(const IdSearch& search, MonotonicTime deadline,
+                            const Callback<IdArchive::Matches>& callback);
+  // `matches` stand for evicted files. A search that needs any other one is kNeedsRead.
+  void run_lookups(std::vector<IdSearch> searches, const IdArchive::Matches& matches,
+                   std::function<void(std::vector<Lookup>)> callback);
   // Both run on a worker thread.
   IdSearchStatus run_lookup(Lookup& lookup) const;
   Result<void> search_id_files(Lookup& lookup) const;
@@ -37,6 +42,8 @@ class IdService {
   Tiers& tiers_;
   IdIndex& index_;
   IdIndexer& indexer_;
+  IdArchive& archive_;
+  IdEvictor& evictor_;
   EventIdScanner scanner_;
   size_t pending_find_count_ = 0;
   size_t pending_read_count_ = 0;

@@ -5,6 +5,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/expiry.h"
 #include "merger/files/pack_key.h"
+#include "storage/id_file/id_objects.h"
 
 namespace storylog {
 namespace {
@@ -16,7 +17,7 @@ constexpr int kPassesPerDelay = 4;
 
 // Blocks.
 Result<bool> has_any_object(ObjectStore& store, StoryId story) {
-  for (const std::string& prefix : {make_pack_prefix(story), fmt::format("ids/{:016x}/", story)}) {
+  for (const std::string& prefix : {make_pack_prefix(story), make_id_object_prefix(story)}) {
     const Result<std::vector<ObjectInfo>> objects = store.list_range(prefix, "", 1);
     if (!objects) return objects.error();
     if (!objects->empty()) return true;

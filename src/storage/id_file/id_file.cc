@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 
 #include "core/format.h"
 
@@ -13,16 +14,11 @@ struct BlockHeader {
   uint64_t id_count = 0;
 };
 
-constexpr size_t kIdBlockBytes = 4096;
 constexpr size_t kMaxIdsPerBlock = (kIdBlockBytes - sizeof(BlockHeader)) / sizeof(IdLocation);
 constexpr size_t kMeanIdsPerBlock = (kMaxIdsPerBlock + 1) * 7 / 8;
 constexpr size_t kWriteBufferBytes = 8 * kMiB;
 constexpr uint64_t kSmallIdFileIdCount = 16384;
 constexpr Duration kSmallIdFileDuration = 2min;
-
-uint64_t get_home_block_index(const IdFile& id_file, IdKey key) {
-  return static_cast<uint64_t>(static_cast<__uint128_t>(key) * id_file.home_block_count >> 64);
-}
 
 uint64_t compute_block_checksum(const IdFile& id_file, uint64_t block_index, std::string_view locations) {
   return compute_hash64(locations, id_file.nonce + block_index);
@@ -31,7 +27,49 @@ uint64_t compute_block_checksum(const IdFile& id_file, uint64_t block_index, std
 }  // namespace
 
 bool IdFile::is_small() const {
-  return id_count < kSmallIdFileIdCount && range.end - range.start < kSmallIdFileDuration;
+  return !is_evicted && id_count < kSmallIdFileIdCount && range.end - range.start < kSmallIdFileDuration;
+}
+
+std::string make_id_file_stem(const IdFile& id_file) {
+  return fmt::format("{:016x}-{:x}-{:x}-{:016x}-{:016x}-{:016x}-{:x}-{:x}-{:x}", id_file.slice.story.value,
+                     id_file.slice.bit_count, id_file.slice.index, get_nanoseconds(id_file.range.start),
+                     get_nanoseconds(id_file.range.end), id_file.nonce, id_file.id_count, id_file.home_block_count,
+                     id_file.block_count);
+}
+
+std::shared_ptr<IdFile> parse_id_file_stem(std::string_view stem, bool is_evicted) {
+  auto parse_field = [remainder = stem]() mutable {
+    uint64_t value = 0;
+    const size_t digit_count = std::from_chars(remainder.begin(), remainder.end(), value, 16).ptr - remainder.begin();
+    remainder.remove_prefix(std::min(remainder.size(), digit_count + 1));
+    return value;
+  };
+  const auto id_file = std::make_shared<IdFile>();
+  id_file->slice = {StoryId{parse_field()}, static_cast<uint8_t>(parse_field()), static_cast<uint8_t>(parse_field())};
+  id_file->range = {Timestamp(Duration(parse_field())), Timestamp(Duration(parse_field()))};
+  for (uint64_t* field : {&id_file->nonce, &id_file->id_count, &id_file->home_block_count, &id_file->block_count})
+    *field = parse_field();
+  id_file->is_evicted = is_evicted;
+  return id_file->slice.is_valid() && make_id_file_stem(*id_file) == stem ? id_file : nullptr;
+}
+
+uint64_t get_home_block_index(const IdFile& id_file, IdKey key) {
+  return static_cast<uint64_t>(static_cast<__uint128_t>(key) * id_file.home_block_count >> 64);
+}
+
+Result<bool> decode_id_blocks(const IdFile& id_file, uint64_t first_index, std::string_view bytes,
+                              std::vector<IdLocation>& locations) {
+  BlockHeader header;
+  for (uint64_t index = first_index; bytes.size() >= kIdBlockBytes; ++index, bytes.remove_prefix(kIdBlockBytes)) {
+    header = load_value<BlockHeader>(bytes.data());
+    const std::string_view content = bytes.substr(sizeof header, header.id_count * sizeof(IdLocation));
+    if (header.id_count > kMaxIdsPerBlock || header.checksum != compute_block_checksum(id_file, index, content))
+      return make_error(ErrorCode::kDataLoss, "block {} has a wrong checksum", index);
+    const size_t location_count = locations.size();
+    locations.resize(location_count + header.id_count);
+    content.copy(reinterpret_cast<char*>(locations.data() + location_count), content.size());
+  }
+  return header.id_count == kMaxIdsPerBlock;
 }
 
 std::span<const IdFilePointer> plan_id_file_compaction(std::span<const IdFilePointer> id_files, double growth_factor) {
@@ -72,27 +110,15 @@ bool IdFileCursor::read_blocks() {
   position_ = 0;
   while (locations_.empty() && id_file_ != nullptr && file_ && next_block_index_ < id_file_->block_count) {
     buffer_.resize(std::min(blocks_per_read_, id_file_->block_count - next_block_index_) * kIdBlockBytes);
-    Result<void> result = (*file_)->read(next_block_index_ * kIdBlockBytes, buffer_);
-    for (size_t offset = 0; result && offset < buffer_.size(); offset += kIdBlockBytes)
-      result = decode_block(std::string_view(buffer_).substr(offset, kIdBlockBytes));
+    const Result<void> read = (*file_)->read(next_block_index_ * kIdBlockBytes, buffer_);
+    const Result<bool> result =
+        read ? decode_id_blocks(*id_file_, next_block_index_, buffer_, locations_) : read.error();
+    next_block_index_ += buffer_.size() / kIdBlockBytes;
     if (result) continue;
     id_file_->is_damaged = true;
     file_ = result.error();
   }
   return !locations_.empty();
-}
-
-Result<void> IdFileCursor::decode_block(std::string_view block) {
-  const auto header = load_value<BlockHeader>(block.data());
-  const std::string_view content = block.substr(sizeof header, header.id_count * sizeof(IdLocation));
-  if (header.id_count > kMaxIdsPerBlock ||
-      header.checksum != compute_block_checksum(*id_file_, next_block_index_, content))
-    return make_error(ErrorCode::kDataLoss, "block {} has a wrong checksum", next_block_index_);
-  ++next_block_index_;
-  const size_t first_index = locations_.size();
-  locations_.resize(first_index + header.id_count);
-  content.copy(reinterpret_cast<char*>(locations_.data() + first_index), content.size());
-  return {};
 }
 
 IdFileWriter::IdFileWriter(IdFile& id_file, File& file)

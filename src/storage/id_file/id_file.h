@@ -14,6 +14,8 @@
 
 namespace storylog {
 
+constexpr size_t kIdBlockBytes = 4096;
+
 // Describes an id file. Its name holds the fields up to `block_count`.
 struct IdFile {
   IdSlice slice;
@@ -25,12 +27,26 @@ struct IdFile {
   mutable std::atomic<bool> is_damaged = false;  // Set by the reader that finds out.
   // If present, the file exists only here, and counts as one block.
   std::optional<std::vector<IdLocation>> buffered_locations;
+  // Only the archive has its blocks, which may also have locations after `range`. An empty local file stands for it.
+  bool is_evicted = false;
 
+  bool needs_archive() const { return is_evicted && id_count > 0; }
   // A small file is not fsynced, and is written again with the next ids. Few segments suffice to rebuild it.
   bool is_small() const;
 };
 
 using IdFilePointer = std::shared_ptr<const IdFile>;
+
+// Returns the part of a file's name or key that holds its fields.
+std::string make_id_file_stem(const IdFile& id_file);
+// Returns null unless make_id_file_stem produces `stem`.
+std::shared_ptr<IdFile> parse_id_file_stem(std::string_view stem, bool is_evicted);
+
+uint64_t get_home_block_index(const IdFile& id_file, IdKey key);
+// Verifies the whole blocks in `bytes`, of which the first has `first_index`, and appends their locations. Returns
+// whether the last one is full. A wrong checksum is kDataLoss.
+Result<bool> decode_id_blocks(const IdFile& id_file, uint64_t first_index, std::string_view bytes,
+                              std::vector<IdLocation>& locations);
 
 // Returns the newest of the consecutive `id_files`, starting at the oldest one whose successors together have
 // `growth_factor` times its ids, or none. Compacting them keeps O(log n) files for n ids.
@@ -58,7 +74,6 @@ class IdFileCursor {
  private:
   // Returns whether it found further locations.
   bool read_blocks();
-  Result<void> decode_block(std::string_view block);
 
   const IdFile* id_file_ = nullptr;
   Result<std::shared_ptr<File>> file_ = std::shared_ptr<File>();

@@ -1,9 +1,9 @@
 #include "storage/id_file/id_file_directory.h"
 
 #include <algorithm>
-#include <charconv>
 
 #include "core/format.h"
+#include "core/logging.h"
 
 namespace storylog {
 namespace {
@@ -11,26 +11,13 @@ namespace {
 constexpr size_t kBlocksPerSequentialRead = 32;
 
 std::string make_file_name(const IdFile& id_file) {
-  return fmt::format("{:016x}-{:x}-{:x}-{:016x}-{:016x}-{:016x}-{:x}-{:x}-{:x}.ids", id_file.slice.story.value,
-                     id_file.slice.bit_count, id_file.slice.index, get_nanoseconds(id_file.range.start),
-                     get_nanoseconds(id_file.range.end), id_file.nonce, id_file.id_count, id_file.home_block_count,
-                     id_file.block_count);
+  return make_id_file_stem(id_file) + (id_file.is_evicted ? ".evicted" : ".ids");
 }
 
 // Returns null unless make_file_name produces `name`.
 IdFilePointer parse_file_name(std::string_view name) {
-  auto parse_field = [remainder = name]() mutable {
-    uint64_t value = 0;
-    const size_t digit_count = std::from_chars(remainder.begin(), remainder.end(), value, 16).ptr - remainder.begin();
-    remainder.remove_prefix(std::min(remainder.size(), digit_count + 1));
-    return value;
-  };
-  const auto id_file = std::make_shared<IdFile>();
-  id_file->slice = {StoryId{parse_field()}, static_cast<uint8_t>(parse_field()), static_cast<uint8_t>(parse_field())};
-  id_file->range = {Timestamp(Duration(parse_field())), Timestamp(Duration(parse_field()))};
-  for (uint64_t* field : {&id_file->nonce, &id_file->id_count, &id_file->home_block_count, &id_file->block_count})
-    *field = parse_field();
-  return id_file->slice.is_valid() && make_file_name(*id_file) == name ? id_file : nullptr;
+  const IdFilePointer id_file = parse_id_file_stem(name.substr(0, name.find('.')), name.ends_with(".evicted"));
+  return id_file && make_file_name(*id_file) == name ? id_file : nullptr;
 }
 
 bool is_in_slice(const IdLocation& location, IdSlice slice) {
@@ -86,6 +73,8 @@ std::string IdFileDirectory::make_path(const IdFile& id_file) const { return pat
 
 IdFileCursor IdFileDirectory::open_cursor(const IdFile& id_file, size_t blocks_per_read) const {
   if (id_file.buffered_locations) return IdFileCursor(*id_file.buffered_locations);
+  STORYLOG_CHECK(!id_file.needs_archive(), "id file {} is evicted", make_id_file_stem(id_file));
+  if (id_file.is_evicted) return IdFileCursor(std::vector<IdLocation>());
   return {id_file, file_system_.open_file(make_path(id_file), OpenMode::kRead), blocks_per_read};
 }
 
@@ -101,6 +90,30 @@ std::vector<IdFilePointer> IdFileDirectory::load_files() const {
     }
   }
   return id_files;
+}
+
+Result<void> IdFileDirectory::create_directory() const {
+  if (has_directory_) return {};
+  Result<void> created = file_system_.create_directories(path_);
+  has_directory_ = created.has_value();
+  return created;
+}
+
+void IdFileDirectory::record_evicted_file(const IdFile& id_file) const {
+  if (create_directory()) std::ignore = file_system_.open_file(make_path(id_file), OpenMode::kTruncate);
+}
+
+Result<std::string> IdFileDirectory::read_blocks(const IdFile& id_file, uint64_t first_index,
+                                                 uint64_t block_count) const {
+  std::string bytes(block_count * kIdBlockBytes, '\0');
+  const Result<std::shared_ptr<File>> file = file_system_.open_file(make_path(id_file), OpenMode::kRead);
+  if (!file && file.error().code != ErrorCode::kNotFound) return file.error();
+  const Result<void> read = file ? (*file)->read(first_index * kIdBlockBytes, bytes) : file.error();
+  std::vector<IdLocation> locations;
+  const Result<bool> decoded = read ? decode_id_blocks(id_file, first_index, bytes, locations) : read.error();
+  if (decoded) return bytes;
+  id_file.is_damaged = true;
+  return decoded.error();
 }
 
 void IdFileDirectory::remove_file(const IdFile& id_file) const {
@@ -197,10 +210,7 @@ PendingIdFile::PendingIdFile(const IdFileDirectory& directory, IdSlice slice, Ti
 
 Result<void> PendingIdFile::create_file(uint64_t max_id_count, uint64_t reserve_bytes) {
   FileSystem& file_system = directory_.file_system_;
-  if (!directory_.has_directory_) {
-    if (auto created = file_system.create_directories(directory_.path_); !created) return created;
-    directory_.has_directory_ = true;
-  }
+  if (auto created = directory_.create_directory(); !created) return created;
   const Result<DiskSpace> space = file_system.get_disk_space(directory_.path_);
   if (!space) return space.error();
   if (space->available_bytes < reserve_bytes + max_id_count * sizeof(IdLocation) * 5 / 4) {

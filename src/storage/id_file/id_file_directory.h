@@ -14,7 +14,7 @@ struct IdFilePage {
   uint64_t next_block_index = 0;
 };
 
-// The id files on one merger's disk. Blocking and thread-safe.
+// The id files on one merger's disk. Blocking and thread-safe. No method reads a file that needs_archive.
 class IdFileDirectory {
  public:
   // What a new id file consists of: the distinct locations of both sources that lie in its slice and range.
@@ -35,6 +35,8 @@ class IdFileDirectory {
   Result<IdFilePointer> write_file(const Draft& draft, uint64_t reserve_bytes) const;
   // Returns a file with buffered_locations. Requires that the draft's id files have them too.
   static IdFilePointer buffer_file(const Draft& draft);
+  // Makes load_files return the evicted `id_file`. It may not after a failure or a power loss.
+  void record_evicted_file(const IdFile& id_file) const;
   void remove_file(const IdFile& id_file) const;
   // Makes running and later calls of write_file fail, since a large one takes minutes.
   void cancel_writes() { is_cancelled_ = true; }
@@ -46,10 +48,13 @@ class IdFileDirectory {
                                          uint32_t part_index) const;
   // Returns the locations of `slice` in about `block_count` blocks from `block_index` on.
   Result<IdFilePage> read_page(const IdFile& id_file, IdSlice slice, uint64_t block_index, size_t block_count) const;
+  // Returns the verified bytes of some blocks of a file that is on the disk.
+  Result<std::string> read_blocks(const IdFile& id_file, uint64_t first_index, uint64_t block_count) const;
 
  private:
   friend class PendingIdFile;
 
+  Result<void> create_directory() const;
   std::string make_path(const IdFile& id_file) const;
   IdFileCursor open_cursor(const IdFile& id_file, size_t blocks_per_read) const;
 

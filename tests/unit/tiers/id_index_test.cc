@@ -1,6 +1,5 @@
 // The holders of a story's id index, and the lookups that keepers send to them.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/admin_operations.h"
 #include "keeper/ids/id_searcher.h"
@@ -229,11 +228,12 @@ TEST_F(IdIndexTest, AnotherMergerAnswersWhileBothHoldersAreDown) {
   EXPECT_LT(append_ids("old"), 3s);
 }
 
-TEST_F(IdIndexTest, KnownIssueLookupReadsFewSegmentsWhileBothHoldersAreDown) {
+TEST_F(IdIndexTest, LookupReadsFewSegmentsWhileBothHoldersAreDown) {
   constexpr size_t kSegmentCount = 100;
   options_.repair_after = 1h;
   options_.collect_interval = 1h;
   options_.archive_after = 500ms;
+  options_.max_id_upload_interval = 10s;
   start_cluster();
   for (size_t index = 0; index < kSegmentCount; ++index) {
     append_ids(std::to_string(index), 1);
@@ -247,8 +247,7 @@ TEST_F(IdIndexTest, KnownIssueLookupReadsFewSegmentsWhileBothHoldersAreDown) {
   };
   ASSERT_LT(count_lookup_reads("0"), kSegmentCount / 10);
   for (Host* holder : list_id_holders()) stop_host(*holder);
-  const size_t read_count = count_lookup_reads("1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read_count, kSegmentCount / 10), "read_count");
+  EXPECT_LT(count_lookup_reads("1"), kSegmentCount / 10);
 }
 
 TEST_F(IdIndexTest, ReplacesAnAbsentHolderOfAnIdleStoryUntilItReturns) {

@@ -1,0 +1,235 @@
+// The id index of an idle story leaves the mergers' disks, answers from the archive, and returns.
+#include "client/admin_operations.h"
+#include "schema/merger_messages.h"
+#include "storage/id_file/id_objects.h"
+#include "unit/tiers/archive_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+using testing::IsEmpty;
+
+class IdEviction : public ArchiveCluster {
+ protected:
+  static constexpr Duration kIdleDuration = 40s;
+
+  IdEviction() {
+    options_.evict_ids_after = kIdleDuration;
+    options_.collect_interval = 1s;
+    options_.scrub_interval = 24h;
+    scenario_.node_options.keeper.id_filter_bytes = 1;  // Every id needs a lookup.
+  }
+
+  // An id that was appended before must get its original timestamp, and no other may be a duplicate.
+  void append_range(size_t first_number, size_t id_count) {
+    std::vector<std::string> operation_ids;
+    for (size_t index = 0; index < id_count; ++index)
+      operation_ids.push_back(fmt::format("id-{}", first_number + index));
+    for (const AppendResult& result : append_ids(operation_ids)) {
+      ASSERT_TRUE(result) << result.error().message;
+      const auto [original, is_new] = timestamps_.try_emplace(result->operation_id, result->timestamp);
+      ASSERT_EQ(result->timestamp, original->second) << result->operation_id;
+      ASSERT_EQ(result->duplicate, !is_new) << result->operation_id;
+    }
+  }
+
+  void archive_range(size_t first_number, size_t id_count) {
+    append_range(first_number, id_count);
+    append_events(1);
+    wait_until_archived();
+  }
+
+  size_t count_local_files(std::string_view suffix) {
+    size_t file_count = 0;
+    for (Host* merger : list_mergers()) {
+      for (const std::string& name : merger->machine.get_disk().list_directory("/data/ids-v2"))
+        file_count += name.starts_with(fmt::format("{:016x}", layout_.story.id.value)) && name.ends_with(suffix);
+    }
+    return file_count;
+  }
+
+  std::vector<std::string> list_id_keys() {
+    std::vector<std::string> keys;
+    for (const auto& [key, content] : objects_) {
+      if (key.starts_with(make_id_object_prefix(layout_.story.id))) keys.push_back(key);
+    }
+    return keys;
+  }
+
+  void wait_until_evicted() {
+    for (int attempt = 0; count_local_files(".ids") > 0 || count_local_files(".evicted") < 2; ++attempt) {
+      ASSERT_LT(attempt, 150);
+      simulator_.run_for(1s);
+    }
+  }
+
+  void start_and_evict_ids(size_t id_count = 500, const StorySettings& settings = {}) {
+    start_cluster(settings);
+    archive_range(0, id_count);
+    wait_until_evicted();
+  }
+
+  // A rebuild of the index then fails.
+  void make_packs_unreadable() {
+    for (const auto& [key, content] : objects_) {
+      if (key.starts_with(fmt::format("packs/{:016x}", layout_.story.id.value)))
+        store_.get_unreadable_keys().insert(key);
+    }
+  }
+
+  void fill_merger_disks() {
+    for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().max_available_bytes = 16 * kMiB;
+  }
+
+  std::map<std::string, Timestamp> timestamps_;
+};
+
+TEST_F(IdEviction, AnswersFromTheArchiveAndThenWithoutIt) {
+  start_and_evict_ids();
+  make_packs_unreadable();
+  const Timestamp start_time = simulator_.get_time();
+  append_range(490, 20);
+  EXPECT_LT(simulator_.get_time() - start_time, 1s);
+  simulator_.run_for(10s);
+  EXPECT_EQ(count_local_files(".evicted"), 0);
+  store_.set_error_probability(1);
+  append_range(0, 600);
+}
+
+TEST_F(IdEviction, FindsEveryIdWhileNoDownloadIsPossible) {
+  start_and_evict_ids(30'000);
+  make_packs_unreadable();
+  fill_merger_disks();
+  for (size_t number = 0; number < 30'000; number += 100) append_range(number, 1);
+  append_range(0, 30'000);
+  EXPECT_EQ(count_local_files(".ids"), 0);
+}
+
+TEST_F(IdEviction, KeepsTheFilesOfAStoryThatIsOnlySearched) {
+  start_cluster();
+  archive_range(0, 50);
+  for (int round = 0; round < 10; ++round, simulator_.run_for(kIdleDuration / 2)) append_range(0, 1);
+  store_.set_error_probability(1);
+  append_range(0, 50);
+}
+
+TEST_F(IdEviction, KeepsTheFilesWhileTheArchiveRefusesWrites) {
+  options_.max_id_upload_interval = 10s;
+  start_cluster();
+  archive_range(0, 50);
+  store_.set_full(true);
+  erase_objects("ids/");
+  simulator_.run_for(3 * kIdleDuration);
+  EXPECT_EQ(count_local_files(".evicted"), 0);
+  store_.set_full(false);
+  wait_until_evicted();
+  append_range(0, 60);
+}
+
+TEST_F(IdEviction, RestartedMergersNeitherRebuildNorDownloadIt) {
+  start_and_evict_ids();
+  make_packs_unreadable();
+  restart_nodes();
+  simulator_.run_for(kIdleDuration / 2);
+  EXPECT_EQ(count_local_files(".ids"), 0);
+  append_range(490, 20);
+}
+
+TEST_F(IdEviction, NewHoldersAdoptTheArchivedFiles) {
+  start_and_evict_ids();
+  make_packs_unreadable();
+  remove_id_files();
+  restart_nodes();
+  wait_until_evicted();
+  append_range(490, 20);
+}
+
+TEST_F(IdEviction, RepeatedUseLeavesOnlyTheNewestCopy) {
+  start_and_evict_ids();
+  for (size_t round = 1; round <= 3; ++round) {
+    archive_range(500 * round - 10, 510);
+    wait_until_evicted();
+  }
+  simulator_.run_for(20s);
+  EXPECT_EQ(2 * list_id_keys().size(), count_local_files(".evicted"));
+  EXPECT_LE(list_id_keys().size(), 2);
+  make_packs_unreadable();
+  append_range(0, 2100);
+}
+
+TEST_F(IdEviction, RebuildsMissingObjects) {
+  start_and_evict_ids();
+  erase_objects("ids/");
+  append_range(0, 510);
+}
+
+TEST_F(IdEviction, RebuildsAndReplacesDamagedObjects) {
+  start_and_evict_ids();
+  const std::vector<std::string> keys = list_id_keys();
+  for (const std::string& key : keys) {
+    if (!objects_.at(key).empty()) objects_.at(key).at(20) ^= 1;
+  }
+  append_range(0, 500);
+  wait_until_evicted();
+  make_packs_unreadable();
+  append_range(0, 510);
+}
+
+TEST_F(IdEviction, RebuildsObjectsThatStayUnreadable) {
+  start_and_evict_ids();
+  for (const std::string& key : list_id_keys()) store_.get_unreadable_keys().insert(key);
+  append_range(0, 510);
+}
+
+TEST_F(IdEviction, AnOutageDelaysAppendsAndCausesNoRebuild) {
+  start_and_evict_ids();
+  make_packs_unreadable();
+  store_.set_error_probability(1);
+  session_->schedule_task(8s, [this] { store_.set_error_probability(0); });
+  append_range(490, 20);
+}
+
+TEST_F(IdEviction, EvictsEachSliceOfADividedIndex) {
+  options_.min_sliced_id_count = 1;
+  options_.max_ids_per_slice = 200;
+  start_and_evict_ids();
+  ASSERT_GT(get_catalog_record().id_slice_bits, 0);
+  simulator_.run_for(kIdleDuration);
+  for (const std::string& key : list_id_keys()) EXPECT_THAT(key, testing::Not(testing::HasSubstr("-0-0-0000")));
+  make_packs_unreadable();
+  append_range(0, 510);
+}
+
+TEST_F(IdEviction, DeletesTheObjectsOfADeletedStory) {
+  start_and_evict_ids();
+  ASSERT_TRUE(wait_for_result<DeleteStoryRequest::Reply>([&](auto callback) {
+    session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 1min, callback);
+  }));
+  simulator_.run_for(1min);
+  EXPECT_THAT(list_id_keys(), IsEmpty());
+  EXPECT_EQ(count_local_files(""), 0);
+}
+
+TEST_F(IdEviction, DeletesExpiredObjects) {
+  start_and_evict_ids(500, {.retention = 3min});
+  simulator_.run_for(4min);
+  EXPECT_THAT(list_id_keys(), IsEmpty());
+  EXPECT_EQ(count_local_files(""), 0);
+}
+
+TEST_F(IdEviction, DeletesAnInterruptedUploadOnceItIsCovered) {
+  start_and_evict_ids();
+  const IdFile interrupted{.slice = {layout_.story.id},
+                           .range = {Timestamp(), end_ - 1ns},
+                           .nonce = 7,
+                           .id_count = 1,
+                           .home_block_count = 1,
+                           .block_count = 2 * kBlocksPerIdObject};
+  const std::vector<std::string> keys = list_id_keys();
+  objects_[make_id_object_key(interrupted, 1)] = "part";
+  simulator_.run_for(20s);
+  EXPECT_EQ(list_id_keys(), keys);
+}
+
+}  // namespace
+}  // namespace storylog::simulation
