@@ -1,6 +1,6 @@
 # The retention ends a claim whose lease is paused
 
-**Found by** an independent tester of the claims. It was fixed before 0.5.0 was released, except for the case below.
+**Found by** an independent tester of the claims. It was fixed before 0.5.0 was released.
 
 **Symptom.** A story has a retention of 4 s, and a claim with a lease of 3 s is kept alive. While the chronicle is above `stored_bytes`, the claim
 becomes free, its owner gets `LEASE_LOST`, and another agent can win it. The manual says that a lease counts only the time in which a renewal could
@@ -14,9 +14,20 @@ not run.
 its event, whatever quota or back pressure applies. It also does so just before it acts on a cutoff. That is at most two events for a claim in each
 retention, and they expire. Exempting renewals from `stored_bytes` would have let a chronicle store any number of them, and missed back pressure.
 
-**Not fixed.** A leader that has no table cannot extend it: while the partition is down and most others commit, while the load lacks a merger, or until a
-loss is accepted. If that lasts until the claim's newest event is gone, the claim is free, and its owner gets `LEASE_LOST`. Only holding the cutoff back would help, but
-the cutoff follows from etcd alone, and etcd does not know which stories have claims.
+**Second case.** A leader that has no table cannot extend it: while the partition is down and most others commit, or while the load lacks a merger. Once the cutoff had passed
+the claim's newest event, the claim was free. The first analysis said that only holding the cutoff back would help. That was wrong: a claim ends when its leader acts on a cutoff, and the events
+stay readable for it until the mergers delete them.
 
-**Tests.** `test_claim_outlasts_the_retention_while_its_lease_is_paused` and `ClaimOutlastsTheRetentionAndALeaderWhileItsLeaseIsPaused`.
-`KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is an expected failure.
+| Option | Verdict |
+|---|---|
+| The running time stops while any partition does not commit or cannot load | One story would stop the expiry of all, and each gap is permanent |
+| A running time for each partition | A story that moves to a lagging partition would see its cutoff fall |
+| A bound on the cutoff in the story's record, which the leader raises | A first lease would need etcd, and each such story a write in every half retention |
+| After the loss of the table, refuse takes for one lease and believe the renewals | A replaced owner can renew first, and pools and run ids are gone |
+| **The mergers ask the shard before they delete files** | Chosen. Readers' cutoff stays on time, etcd is not involved, and only that story's files stay longer. It costs two requests for each story and `tiers.collect_interval` in which files expire |
+
+The request also makes a leader load a table that no call needs; otherwise an abandoned claim would keep its story's files for ever. It waits for no commit, because a partition with full
+disks must not keep the mergers from freeing space.
+
+**Tests.** `test_claim_outlasts_the_retention_while_its_lease_is_paused`, `ClaimOutlastsTheRetentionAndALeaderWhileItsLeaseIsPaused`,
+`ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger`, `MergersKeepTheEventsOfATableThatCannotBeLoaded` and `AbandonedClaimDoesNotKeepExpiredFiles`.

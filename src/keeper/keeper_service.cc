@@ -85,6 +85,7 @@ void KeeperService::register_handlers() {
   register_partition_handler<LowerMinRetentionRequest>();
   register_partition_handler<ChangeClaimRequest>();
   register_partition_handler<ListClaimsRequest>();
+  register_partition_handler<GetClaimFloorRequest>();
   register_partition_handler<WidenShardWindowRequest>();
   register_partition_handler<RestoreShardRequest>(get_shard_partition);
   register_partition_handler<CreateShardRequest>(get_shard_partition);

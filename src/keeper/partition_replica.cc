@@ -195,6 +195,23 @@ void PartitionReplica::handle_request(ListClaimsRequest request, Responder<ListC
   handle_claim_request(std::move(request), std::move(responder));
 }
 
+// `open_from` never falls below the clock of an earlier entry, so an outdated state gives a lower floor.
+void PartitionReplica::handle_request(const GetClaimFloorRequest& request,
+                                      const Responder<GetClaimFloorReply>& responder) {
+  const StoredShard* shard = partition_.state.find_shard(request.shard);
+  if (shard != nullptr && shard->record.has_ended())
+    return send_rejection(responder, make_ended_rejection(shard->record));
+  if (shard == nullptr || !shard->record.is_open())
+    return send_rejection(responder,
+                          leadership_ ? make_not_open_rejection(request.shard) : make_not_leader_rejection());
+  Timestamp claim_floor = partition_.state.get_clock();
+  if (shard->record.has_open_claims()) {
+    claim_floor = std::min(claim_floor, shard->record.claims.value().open_from.value());
+    if (leadership_ && claim_floor < request.deletable_through) leadership_->claims.load_table(request.shard);
+  }
+  responder.send_reply({.claim_floor = claim_floor});
+}
+
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {
   route_watchers_.watch_route(request, std::move(responder));
 }

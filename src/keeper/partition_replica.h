@@ -11,6 +11,7 @@
 #include "keeper/rejections.h"
 #include "keeper/shards/handoff_driver.h"
 #include "keeper/shards/shard_commands.h"
+#include "schema/claim_retention_messages.h"
 
 namespace storylog::keeper {
 
@@ -37,6 +38,7 @@ class PartitionReplica final : public StateMachine {
   void handle_request(const ResolveNowRequest& request, Responder<ResolveNowReply> responder);
   void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
   void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
+  void handle_request(const GetClaimFloorRequest& request, const Responder<GetClaimFloorReply>& responder);
   void handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder);
   void handle_request(const HandOffShardRequest& request, Responder<ControlReply> responder);
 

@@ -1,6 +1,4 @@
 // The keepers' side of claims: retries, loads, the lease clock, conditions and pools.
-#include <gtest/gtest-spi.h>
-
 #include "runtime/periodic_timer.h"
 #include "schema/keeper_peer_messages.h"
 #include "simulation/claim_leader_fixture.h"
@@ -267,7 +265,7 @@ TEST_F(ClaimLeaderTest, LeasePausesWhileTheLoadLacksAMerger) {
 }
 
 // journal/bugs/retention-ends-paused-lease.md
-TEST_F(ClaimLeaderTest, KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
+TEST_F(ClaimLeaderTest, ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
   create_story({.retention = 20s});
   ASSERT_THAT(run_call({.lease = 15s}), HasVerdict(kApplied));
   simulator.run_for(8s);
@@ -275,8 +273,36 @@ TEST_F(ClaimLeaderTest, KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMer
   kill_leader();
   ASSERT_THAT(run_call({.action = kRenew}, 35s), HasClaimError(ErrorCode::kUnavailable));
   simulator.get_network().heal_all();
-  const ClaimVerdict verdict = run_call({.owner = "second"}).verdict;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verdict, kTaken), "verdict");
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  EXPECT_THAT(run_call({.action = kRenew}), HasVerdict(kApplied));
+}
+
+TEST_F(ClaimLeaderTest, MergersKeepTheEventsOfATableThatCannotBeLoaded) {
+  create_story({.retention = 20s});
+  ASSERT_THAT(run_call({.lease = 15s}), HasVerdict(kApplied));
+  append_event({});
+  simulator.run_for(8s);
+  for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"})
+    for (const char* merger : {"merger-0", "merger-1"}) simulator.get_network().cut_link(keeper, merger);
+  kill_leader();
+  ASSERT_THAT(run_call({.action = kRenew}, 50s), HasClaimError(ErrorCode::kUnavailable));
+  simulator.run_for(2min);  // The leader gives up the load.
+  update_layout();
+  EXPECT_GT(layout.expired_through, simulator.get_time() - 25s);
+  simulator.get_network().heal_all();
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  EXPECT_THAT(run_call({.action = kRenew}), HasVerdict(kApplied));
+}
+
+TEST_F(ClaimLeaderTest, AbandonedClaimDoesNotKeepExpiredFiles) {
+  create_story({.retention = 20s});
+  ASSERT_THAT(run_call({.lease = 1s}), HasVerdict(kApplied));
+  kill_leader();  // No call makes the next one load the table.
+  simulator.run_for(1min);
+  RangeReader reader(session, layout.story, {.start = layout.story.created_at, .wait = 0s});
+  const Result<EventBatch> batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+  ASSERT_FALSE(batch);
+  EXPECT_EQ(batch.error().code, ErrorCode::kExpired);
 }
 
 TEST_F(ClaimLeaderTest, NextLeaderDoesNotReviveAnEndedClaim) {

@@ -53,13 +53,22 @@ ClaimService::Story* ClaimService::require_story(ShardId shard, const Responder<
     send_rejection(responder, make_unavailable_rejection("the shards of a release before 0.3.0 are not joined yet"));
     return nullptr;
   }
+  return &open_story(shard);
+}
+
+ClaimService::Story& ClaimService::open_story(ShardId shard) {
   KeeperContext& keeper = leader_.partition.keeper;
   keeper.claims.coordinator_probe.continue_probing(/*is_leader=*/true);
   Story& story = stories_[shard];
   if (!story.store)
     story.store = std::make_unique<ClaimStore>(leader_, lease_clock_, shard, [this, shard] { resume_story(shard); });
   story.request_time = keeper.node.runtime.get_monotonic_time();
-  return &story;
+  return story;
+}
+
+void ClaimService::load_table(ShardId shard) {
+  const ShardRecord* record = leader_.proposer.find_shard(shard);
+  if (record != nullptr && record->is_open()) std::ignore = open_story(shard).store->require_table(/*is_change=*/false);
 }
 
 void ClaimService::handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder) {

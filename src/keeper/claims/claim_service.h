@@ -25,6 +25,8 @@ class ClaimService {
 
   void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
   void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
+  // Loads the table although no call needs it, so that its claims end or are extended. Requires an id owner.
+  void load_table(ShardId shard);
   // Required after each entry that ends a shard. Does not call the log.
   void handle_shard_end();
   // See ClaimStore::handle_loss_change.
@@ -67,6 +69,8 @@ class ClaimService {
   // Answers the request if it returns null.
   template <typename Reply>
   Story* require_story(ShardId shard, const Responder<Reply>& responder);
+  // Requires an open id owner.
+  Story& open_story(ShardId shard);
   std::optional<Rejection> admit_call(const ChangeClaimRequest& request, const Story& story);
   // Returns null unless the story's shard is open.
   Story* find_open_story(ShardId shard);

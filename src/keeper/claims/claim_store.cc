@@ -112,19 +112,20 @@ void ClaimStore::start_load(bool is_full) {
   continue_load();
 }
 
-// The logged cutoff is lost with the summary, so a full load needs a new one. Any other load needs it only if the
-// story's files have expired.
+// The logged cutoff is lost with the summary, so a full load needs a new one. Any other load reads below the
+// cutoff, because the mergers keep the table's events. It needs one only if a recovery found their files missing.
 void ClaimStore::continue_load() {
   const auto read_events = [this] {
     const Timestamp start = is_full_load_ ? get_record().story.created_at : summary_.open_from.value();
     loader_->load_claims(std::max(start, summary_.expired_through),
                          is_full_load_ ? std::nullopt : std::optional(make_layout()),
                          [this](const Result<void>& loaded) {
-                           if (is_open())
-                             loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
+                           if (!is_open()) return;
+                           has_deleted_events_ = !loaded && loaded.error().code == ErrorCode::kExpired;
+                           loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
                          });
   };
-  if ((!is_full_load_ && delay_cause_.empty()) || !may_have_expired(get_record().story.created_at))
+  if ((!is_full_load_ && !has_deleted_events_) || !may_have_expired(get_record().story.created_at))
     return read_events();
   refresh_cutoff(load_scope_.bind([this, read_events](std::optional<Duration> retention) {
     if (retention || !is_full_load_) return read_events();
@@ -195,7 +196,7 @@ void ClaimStore::report_load() {
 
 void ClaimStore::continue_migration() {
   STORYLOG_CHECK(state_ == State::kMigrating);
-  if (leader_.partition.log.advance_clock() < get_record().min_stamp)
+  if (!can_allocate_stamp())
     return retry_step({ErrorCode::kUnavailable, "the shard's first stamp is ahead"}, &ClaimStore::continue_migration);
   const Result<bool> is_done = migration_->advance_migration(get_shard(), summary_.expired_through);
   if (!is_done) return retry_step(is_done.error(), &ClaimStore::continue_migration);
@@ -242,7 +243,7 @@ void ClaimStore::run_maintenance() {
 }
 
 void ClaimStore::extend_endangered_leases(Duration retention) {
-  if (state_ != State::kReady || leader_.partition.log.advance_clock() < get_record().min_stamp) return;
+  if (state_ != State::kReady || !can_allocate_stamp()) return;
   for (ClaimRecord& record : table_.list_endangered_leases(retention, read_clocks(), summary_.is_lease_clock_stopped)) {
     writer_.prepare_entry();
     const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
@@ -269,7 +270,10 @@ void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> cal
     const Duration retention = status->retention.value_or(Duration::max());
     if (status->expired_through == Timestamp()) leader_.proposer.initialize_min_retention(shard_, retention);
     if (status->expired_through > summary_.expired_through) {
-      if (status->expired_through > table_.get_min_retention_start()) extend_endangered_leases(retention);
+      if (status->expired_through > table_.get_min_retention_start()) {
+        if (state_ == State::kReady && !can_allocate_stamp()) return callback(std::nullopt);
+        extend_endangered_leases(retention);
+      }
       summary_.expired_through = status->expired_through;
       log_summary();
       table_.remove_ended_claims(summary_.expired_through);

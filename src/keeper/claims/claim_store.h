@@ -18,7 +18,8 @@ namespace storylog::keeper {
 // - If ShardRecord::claims is present, a replay from its `open_from` yields the table. It falls in the entry of the
 //   event that needs it.
 // - A cutoff is proposed before any claim is treated as ended.
-// - A claim does not end while its lease runs and this store is ready, unless the retention is too short for the lease.
+// - A claim does not end while its lease runs, unless the retention is too short for the lease or a full load is
+//   needed. Otherwise only a ready store acts on a cutoff, and the mergers keep the events from `open_from` on.
 // - The story's lease clock is stopped while a renewal could not be stored.
 class ClaimStore {
  public:
@@ -88,6 +89,7 @@ class ClaimStore {
   // Returns whether a full load that starts now finds every event that will ever be readable.
   bool can_start_migration() const;
   bool is_loss_accepted(const LoadedClaims& claims) const;
+  bool can_allocate_stamp() const { return leader_.partition.log.advance_clock() >= get_record().min_stamp; }
   void discard_table();
   void start_load(bool is_full);
   void continue_load();
@@ -115,6 +117,7 @@ class ClaimStore {
   bool is_full_load_ = false;          // Until kReady, `summary_` is then not that of the shard's record.
   bool may_migrate_ = false;           // can_start_migration held at the start of the full load.
   bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
+  bool has_deleted_events_ = false;    // The last attempt to load failed with kExpired.
   MonotonicTime load_end_time_;
   MonotonicTime required_time_;     // Of the last require_table call.
   std::string delay_cause_;         // The last failure of the load or migration.

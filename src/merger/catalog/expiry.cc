@@ -1,6 +1,7 @@
 #include "merger/catalog/expiry.h"
 
 #include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/claim_floors.h"
 #include "runtime/concurrent_loop.h"
 
 namespace storylog {
@@ -66,15 +67,22 @@ void select_due_stories(Tiers& tiers, std::vector<SegmentFileEntry> entries, con
   });
 }
 
-// Deleting files cannot be undone, so only statuses from the metadata store permit it.
+// Deleting files cannot be undone, so only statuses from the metadata store permit it. The events of a claim table
+// stay, because its leader may have to load them before it can extend a paused lease.
 void expire_stories(Tiers& tiers, const std::set<StoryId>& stories, const Task& on_done) {
   const Duration collect_interval = tiers.options.collect_interval;
   fetch_statuses(tiers.session, stories, Freshness::kCurrent, [=, &tiers](const Statuses& statuses) {
-    const auto mutation = [statuses, collect_interval](StoryId story, CatalogRecord& record) {
-      return statuses.contains(story) &&
-             expire_extents(record, get_deletable_through(statuses.at(story), collect_interval));
-    };
-    tiers.catalog.update_records(stories, mutation, [on_done](const CatalogRecords& /*records*/) { on_done(); });
+    StoryTimes live_times;
+    StoryTimes deleted_times;
+    for (const auto& [story, status] : statuses)
+      (status.is_deleted ? deleted_times : live_times).emplace(story, get_deletable_through(status, collect_interval));
+    limit_to_claim_floors(tiers.session, live_times, [=, &tiers](StoryTimes times) {
+      times.insert(deleted_times.begin(), deleted_times.end());
+      const auto mutation = [times = std::move(times)](StoryId story, CatalogRecord& record) {
+        return times.contains(story) && expire_extents(record, times.at(story));
+      };
+      tiers.catalog.update_records(stories, mutation, [on_done](const CatalogRecords& /*records*/) { on_done(); });
+    });
   });
 }
 
