@@ -55,7 +55,7 @@ demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 .NOTPARALLEL:
 .PHONY: build demo test test-cpp test-simulation fault-tools test-python test-sanitizers build-address build-thread fuzz soak
 .PHONY: package build-portable test-extras lint format tools peer-tools configure clean
-.PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools
+.PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools log-tools
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -156,7 +156,7 @@ format: tools
 	"$(TOOLS_DIRECTORY)/bin/ruff" check --select=I --fix
 	"$(TOOLS_DIRECTORY)/bin/ruff" format
 
-tools: build/tools/bin/ruff build/etcd/conda-forge/bin/etcd build/etcd/debian-13/bin/etcd
+tools: build/tools/bin/ruff build/etcd/conda-forge/bin/etcd build/etcd/debian-13/bin/etcd log-tools
 	@scripts/install-packages clang clang-format clang-tidy git
 
 # Package managers cannot run concurrently, so after this phase of .ci/run only test-extras installs anything.
@@ -183,6 +183,15 @@ build/etcd/conda-forge/bin/etcd:
 # This etcd 3.5 is built with the gateway library of etcd 3.6.
 build/etcd/debian-13/bin/etcd:
 	scripts/fetch-debian-etcd trixie build/etcd/debian-13
+
+# The exporter and the log shipper that tests send logs with.
+log-tools: build/opentelemetry/bin/python build/syslog-ng
+
+build/opentelemetry/bin/python:
+	$(CREATE_ENVIRONMENT) "$(CURDIR)/build/opentelemetry" python=3.11 opentelemetry-sdk=1.40 opentelemetry-exporter-otlp-proto-http
+
+build/syslog-ng:
+	scripts/fetch-syslog-ng $@
 
 # The servers that bench/run_peer.py measures. conda-forge has no nats-server.
 peer-tools: build/peer-tools/bin/valkey-server

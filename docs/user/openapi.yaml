@@ -18,6 +18,11 @@ paths:
       operationId: appendEvents
       summary: Append one event, or an array or JSON Lines of events, optionally compressed with gzip
       parameters:
+        - $ref: "#/components/parameters/format"
+        - $ref: "#/components/parameters/kind_field"
+        - $ref: "#/components/parameters/run_id_field"
+        - $ref: "#/components/parameters/operation_id_field"
+        - $ref: "#/components/parameters/occurred_at_field"
         - $ref: "#/components/parameters/timeout"
       requestBody:
         required: true
@@ -27,7 +32,8 @@ paths:
               oneOf:
                 - $ref: "#/components/schemas/NewEvent"
                 - {type: array, items: {$ref: "#/components/schemas/NewEvent"}}
-          application/x-ndjson: {schema: {$ref: "#/components/schemas/NewEvent"}}
+          application/x-ndjson:
+            schema: {anyOf: [{$ref: "#/components/schemas/NewEvent"}, {description: "With format=raw, any JSON value."}]}
       responses:
         "200":
           description: One result per event, in input order. In a chunked response, later lines may be errors.
@@ -279,6 +285,28 @@ paths:
       parameters:
         - $ref: "#/components/parameters/page_token"
       responses: *list_responses
+  /v1/logs:
+    post:
+      operationId: exportLogs
+      summary: Append OpenTelemetry log records (OTLP/HTTP), optionally compressed with gzip
+      parameters:
+        - $ref: "#/components/parameters/default_story"
+        - $ref: "#/components/parameters/export_timeout"
+      requestBody:
+        description: An ExportLogsServiceRequest of up to 64 MiB and a million records.
+        content: &otlp_content
+          application/x-protobuf: {}
+          application/json: {schema: {type: object}}
+      responses:
+        "200":
+          description: An ExportLogsServiceResponse. Every record is stored, apart from those that partial_success counts.
+          content: *otlp_content
+        "503":
+          description: A google.rpc.Status. Some records may be stored. Send the same request again.
+          content: *otlp_content
+        default:
+          description: A google.rpc.Status. No record was stored.
+          content: *otlp_content
   /v1/nodes:
     get: {operationId: listNodes, summary: The output of `storylog node list`, responses: *list_responses}
   /v1/status:
@@ -366,6 +394,17 @@ components:
       in: query
       description: How long to retry unavailable nodes. The default is 10s, and 60s for a follow.
       schema: {type: string}
+    format: {name: format, in: query, description: "With raw, each line is a payload.", schema: {enum: [event, raw], default: event}}
+    kind_field: {name: kind_field, in: query, description: &member_path "With format=raw, the path of a member.", schema: {type: string}}
+    run_id_field: {name: run_id_field, in: query, description: *member_path, schema: {type: string}}
+    operation_id_field: {name: operation_id_field, in: query, description: *member_path, schema: {type: string}}
+    occurred_at_field: {name: occurred_at_field, in: query, description: *member_path, schema: {type: string}}
+    default_story:
+      name: story
+      in: query
+      description: CHRONICLE/STORY, for the records without the attribute storylog.story.
+      schema: {type: string}
+    export_timeout: {name: timeout, in: query, description: How long to retry each record., schema: {type: string, default: 5s}}
     cursor: {name: cursor, in: query, description: Resumes at this cursor., schema: {type: string}}
     last_event_id: {name: Last-Event-ID, in: header, description: Overrides start and cursor., schema: {type: string}}
     events_per_second: {name: events_per_second, in: query, schema: {type: integer, minimum: 1}}

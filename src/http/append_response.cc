@@ -12,7 +12,9 @@ void AppendResponse::write_ready_results() {
   if (!response_.has_started()) {
     if (!has_success_ && !allows_unknown_status_) return;
     has_sent_ok_status_ = !error_code_;
-    const Status failure_status = has_success_ ? Status::kMultiStatus : get_error_status(ErrorCode::kOutcomeUnknown);
+    has_sent_multi_status_ = error_code_ && has_success_ && !needs_retry();
+    const Status failure_status =
+        has_sent_multi_status_ ? Status::kMultiStatus : get_error_status(ErrorCode::kOutcomeUnknown);
     response_.start_stream(error_code_ ? failure_status : Status::kOk, kJsonLinesType);
   }
   response_.write_chunk(std::exchange(lines_, {}));
@@ -25,11 +27,13 @@ void AppendResponse::finish_response() {
     write_ready_results();
   }
   // A whole response with status 200 must mean that every event is stored.
-  if (has_sent_ok_status_ && error_code_) return response_.abort_stream();
+  if ((has_sent_ok_status_ && error_code_) || (has_sent_multi_status_ && needs_retry()))
+    return response_.abort_stream();
   if (response_.has_started()) return response_.finish_stream();
   if (result_count_ == 0) return response_.send_error({ErrorCode::kInvalidArgument, "the body contains no event"});
   Status status = Status::kOk;
   if (error_code_) status = has_success_ ? Status::kMultiStatus : get_error_status(*error_code_);
+  if (needs_retry() && (has_success_ || !is_transient(*error_code_))) status = Status::kGatewayTimeout;
   response_.send_response(status, result_count_ == 1 ? "application/json" : kJsonLinesType, std::move(lines_));
 }
 
@@ -41,6 +45,7 @@ void AppendResponse::encode_result(const Entry& entry) {
   } else {
     const AppendError& error = result.error();
     if (!error_code_ || error.code == ErrorCode::kOutcomeUnknown) error_code_ = error.code;
+    has_transient_failure_ |= is_transient(error.code);
     json::object details = encode_error_details(error);
     if (entry.line_number) details["line"] = *entry.line_number;
     const std::string line = serialize_json(encode_error(error, details));

@@ -21,7 +21,9 @@ class AppendResponse {
     std::optional<AppendResult> result;
   };
 
-  explicit AppendResponse(ResponseWriter& response) : response_(response) {}
+  // Log shippers read only the status, and take 207 for success. With `is_raw`, a transient failure of any event
+  // therefore fails the request.
+  AppendResponse(ResponseWriter& response, bool is_raw) : response_(response), is_raw_(is_raw) {}
 
   Entry& add_entry(std::optional<uint64_t> line_number) { return entries_.emplace_back(Entry{line_number}); }
   size_t get_pending_count() const { return entries_.size(); }
@@ -41,8 +43,12 @@ class AppendResponse {
 
  private:
   void encode_result(const Entry& entry);
+  bool needs_retry() const { return is_raw_ && has_transient_failure_; }
 
   ResponseWriter& response_;
+  const bool is_raw_;
+  bool has_transient_failure_ = false;
+  bool has_sent_multi_status_ = false;
   std::deque<Entry> entries_;
   std::string lines_;
   bool is_streaming_ = false;

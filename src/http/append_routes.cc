@@ -1,5 +1,3 @@
-#include <boost/algorithm/string/predicate.hpp>
-
 #include "http/append_response.h"
 #include "http/body_text.h"
 #include "http/routes.h"
@@ -21,19 +19,24 @@ constexpr size_t kMaxPendingBytes = 8 * kMiB;
 constexpr size_t kMaxPendingEventCount = 32768;
 // Many clients send the whole body before they read, and would deadlock under a low limit.
 constexpr size_t kMaxUnreadResultBytes = 8 * AppendResponse::kMaxBufferedBytes;
-// New requests are refused while the story's writer exceeds this limit.
-constexpr size_t kMaxWriterPendingBytes = 128 * kMiB;
 // A chunked body that lasts longer may never end, so its results are sent as they arrive.
 constexpr Duration kStreamingDelay = 1s;
 
+struct AppendOptions {
+  Duration timeout = kDefaultTimeout;
+  bool is_gzip = false;
+  std::optional<RawFieldPaths> raw_paths;  // Present if each line is a payload.
+};
+
 class AppendHandler final : public RequestHandler {
  public:
-  AppendHandler(Call& call, std::shared_ptr<StoryWriter> writer, Duration timeout, bool is_gzip)
+  AppendHandler(Call& call, std::shared_ptr<StoryWriter> writer, const AppendOptions& options)
       : call_(call),
         runtime_(call.get_session().get_runtime()),
         writer_(std::move(writer)),
-        timeout_(timeout),
-        body_(call.request, is_gzip) {
+        timeout_(options.timeout),
+        raw_paths_(options.raw_paths),
+        body_(call.request, options.is_gzip, raw_paths_.has_value()) {
     if (!call.request.body_size_bytes) streaming_timer_.emplace(runtime_, kStreamingDelay, [this] { stream_body(); });
   }
 
@@ -76,7 +79,7 @@ class AppendHandler final : public RequestHandler {
 
   void submit_line(uint64_t line_number, const Result<std::string_view>& line) {
     submit_event(line_number, line ? decoder_->decode_event(*line) : line.error());
-    if (line && line->size() > kMaxReusedLineBytes) decoder_.emplace(call_.source);
+    if (line && line->size() > kMaxReusedLineBytes) decoder_.emplace(call_.source, raw_paths_);
   }
 
   void submit_event(std::optional<uint64_t> line_number, const Result<NewEvent>& event) {
@@ -169,11 +172,13 @@ class AppendHandler final : public RequestHandler {
   Runtime& runtime_;
   std::shared_ptr<StoryWriter> writer_;
   Duration timeout_;
+  std::optional<RawFieldPaths> raw_paths_;
   UploadBudget::Reservation& reservation_ = call_.connection.get_reservation();
   BodyText body_;
-  std::optional<EventDecoder> decoder_{call_.source};
-  EventSplitter splitter_{kMaxEventJsonBytes, std::bind_front(&AppendHandler::submit_line, this)};
-  AppendResponse results_{call_.response};
+  std::optional<EventDecoder> decoder_{std::in_place, call_.source, raw_paths_};
+  EventSplitter splitter_{kMaxEventJsonBytes, std::bind_front(&AppendHandler::submit_line, this),
+                          raw_paths_.has_value()};
+  AppendResponse results_{call_.response, raw_paths_.has_value()};
   std::optional<PeriodicTimer> streaming_timer_;
   Duration failure_age_{};                     // The time since the first failure of a chunked body.
   std::optional<PeriodicTimer> budget_timer_;  // Runs while the upload waits for the budget.
@@ -185,28 +190,47 @@ class AppendHandler final : public RequestHandler {
   bool is_step_scheduled_ = false;
 };
 
-RouteResult append_events(Call& call) {
-  Duration timeout = kDefaultTimeout;
-  call.query.read_value("timeout", timeout);
+Result<AppendOptions> read_append_options(Call& call) {
+  AppendOptions options;
+  std::string format = "event";
+  RawFieldPaths paths;
+  call.query.read_value("timeout", options.timeout);
+  call.query.read_value("format", format);
+  call.query.read_value("kind_field", paths.kind);
+  call.query.read_value("run_id_field", paths.run_id);
+  call.query.read_value("operation_id_field", paths.operation_id);
+  call.query.read_value("occurred_at_field", paths.occurred_at);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  const std::string_view encoding = call.request.find_header("content-encoding").value_or("identity");
-  const bool is_gzip = boost::iequals(encoding, "gzip") || boost::iequals(encoding, "x-gzip");
-  if (!is_gzip && !boost::iequals(encoding, "identity")) {
-    return make_error(ErrorCode::kInvalidArgument, "Content-Encoding {:?} is not supported; use gzip", encoding);
+  if (format == "raw") {
+    options.raw_paths = std::move(paths);
+  } else if (format != "event") {
+    return make_error(ErrorCode::kInvalidArgument, "parameter format: {:?} is neither event nor raw", format);
+  } else if (paths != RawFieldPaths()) {
+    return Error{ErrorCode::kInvalidArgument,
+                 "kind_field, run_id_field, operation_id_field and occurred_at_field need format=raw"};
   }
-  std::shared_ptr<StoryWriter> writer = call.client->get_writer(call.source);
-  if (writer->get_pending_bytes() > kMaxWriterPendingBytes) {
-    return make_error(ErrorCode::kOverloaded, "{} bytes wait to be appended to {:?}", writer->get_pending_bytes(),
-                      call.source);
-  }
-  return require_write_right(call, timeout,
-                             [=, &call] { return std::make_unique<AppendHandler>(call, writer, timeout, is_gzip); });
+  const Result<bool> is_gzip = is_gzip_encoded(call.request);
+  if (!is_gzip) return is_gzip.error();
+  options.is_gzip = *is_gzip;
+  return options;
+}
+
+RouteResult append_events(Call& call) {
+  const Result<AppendOptions> options = read_append_options(call);
+  if (!options) return options.error();
+  const Result<std::shared_ptr<StoryWriter>> writer = call.client->get_writer(call.source);
+  if (!writer) return writer.error();
+  return require_write_right(call, options->timeout,
+                             [=, &call] { return std::make_unique<AppendHandler>(call, *writer, *options); });
 }
 
 }  // namespace
 
 std::vector<Route> list_append_routes() {
-  return {{"POST", "/v1/chronicles/{chronicle}/stories/{story}/events", {"timeout"}, append_events}};
+  return {{"POST",
+           "/v1/chronicles/{chronicle}/stories/{story}/events",
+           {"format", "kind_field", "run_id_field", "operation_id_field", "occurred_at_field", "timeout"},
+           append_events}};
 }
 
 }  // namespace storylog::http

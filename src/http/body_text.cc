@@ -31,10 +31,11 @@ bool is_json_object(std::string_view text) {
   return ObjectScanner("payload").scan_object(text, [](const JsonMember&) { return Result<void>(); }).has_value();
 }
 
-BodyText::BodyText(const Request& request, bool is_gzip) {
+BodyText::BodyText(const Request& request, bool is_gzip, bool is_raw) {
   const std::string_view content_type = request.find_header("content-type").value_or("");
   const bool is_json = content_type.substr(0, content_type.find(';')) == "application/json";
-  may_be_single_event_ = request.body_size_bytes ? *request.body_size_bytes <= kMaxEventJsonBytes : is_json;
+  may_be_single_event_ =
+      !is_raw && (request.body_size_bytes ? *request.body_size_bytes <= kMaxEventJsonBytes : is_json);
   if (is_gzip) gzip_.emplace();
 }
 

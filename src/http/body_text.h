@@ -14,7 +14,8 @@ namespace storylog::http {
 // single event that spans lines, and while the checksum of its gzip member is unverified.
 class BodyText {
  public:
-  BodyText(const Request& request, bool is_gzip);
+  // With `is_raw`, no event spans lines.
+  BodyText(const Request& request, bool is_gzip, bool is_raw);
 
   void add_bytes(std::string_view bytes);
   void finish_bytes() { has_all_bytes_ = true; }

@@ -1,5 +1,7 @@
 #include "http/gzip_decoder.h"
 
+#include <boost/algorithm/string/predicate.hpp>
+
 #include "core/format.h"
 #include "core/logging.h"
 
@@ -31,6 +33,13 @@ Result<std::string> GzipDecoder::decode_bytes(size_t max_output_bytes) {
   if (input_.empty()) input_.shrink_to_fit();
   output.resize(output.size() - stream_.avail_out);
   return output;
+}
+
+Result<bool> is_gzip_encoded(const Request& request) {
+  const std::string_view encoding = request.find_header("content-encoding").value_or("identity");
+  if (boost::iequals(encoding, "gzip") || boost::iequals(encoding, "x-gzip")) return true;
+  if (boost::iequals(encoding, "identity")) return false;
+  return make_error(ErrorCode::kInvalidArgument, "Content-Encoding {:?} is not supported; use gzip", encoding);
 }
 
 }  // namespace storylog::http

@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "http/protocol/request.h"
 #include "storylog/result.h"
 
 namespace storylog::http {
@@ -32,5 +33,8 @@ class GzipDecoder {
   bool has_pending_output_ = false;
   bool is_complete_ = false;
 };
+
+// Returns whether the body has the Content-Encoding gzip. Any other encoding is kInvalidArgument.
+Result<bool> is_gzip_encoded(const Request& request);
 
 }  // namespace storylog::http

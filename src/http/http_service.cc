@@ -17,12 +17,13 @@ bool is_monitoring_request(const http::Request& request) {
   return request.target == "/healthz" || request.target == "/readyz" || request.target == "/metrics";
 }
 
-std::vector<http::Route> list_routes(RpcClient& node_client, http::ReadThread& read_thread,
+std::vector<http::Route> list_routes(Runtime& runtime, RpcClient& node_client, http::ReadThread& read_thread,
                                      const HttpService::NodeAccess& node) {
   std::vector<http::Route> routes = http::list_monitoring_routes(node_client, node.address, node.role);
   if (node.role != NodeRole::kCoordinator) return routes;
-  for (const auto& group : {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
-                            http::list_admin_routes(), http::list_dashboard_routes()}) {
+  for (const auto& group :
+       {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
+        http::list_admin_routes(), http::list_dashboard_routes(), http::list_otlp_routes(runtime)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;
@@ -38,7 +39,7 @@ class HttpService::Implementation {
         runtime_(node.add_tls),
         sessions_(runtime_, node.address, node.ca_file),
         read_thread_(runtime_, node.address, node.ca_file),
-        router_(sessions_, list_routes(node_client_, read_thread_, node)) {}
+        router_(sessions_, list_routes(runtime_, node_client_, read_thread_, node)) {}
 
   ~Implementation() { runtime_.stop(); }
 

@@ -36,6 +36,8 @@ struct Route {
   std::vector<std::string_view> parameters;  // Any other query parameter is refused.
   std::function<RouteResult(Call&)> handle_call;
   bool is_public = false;  // It reveals no data, so it needs no token, and other sites may link to it.
+  // If set, it replaces ResponseWriter::send_error from the moment at which the request is routed.
+  void (*send_error)(const Request&, ResponseWriter&, const Error&) = nullptr;
 };
 
 }  // namespace storylog::http

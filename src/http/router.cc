@@ -91,6 +91,10 @@ RouteResult Router::route_request(const Request& request, ServerConnection& conn
 
 RouteResult Router::start_call(const Entry& entry, RequestTarget target, const Request& request,
                                ServerConnection& connection) {
+  if (entry.route.send_error != nullptr) {
+    ResponseWriter& response = connection.get_response();
+    response.set_error_sender(std::bind_front(entry.route.send_error, std::cref(request), std::ref(response)));
+  }
   if (auto valid = check_parameter_names(entry.route, target); !valid) return valid.error();
   // Ignoring a body with filters would return more events than the client selected.
   if (entry.route.method == "GET" && request.body_size_bytes != 0) {

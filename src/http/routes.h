@@ -14,6 +14,7 @@ std::vector<Route> list_monitoring_routes(RpcClient& node_client, const Address&
 
 // Served by coordinators.
 std::vector<Route> list_append_routes();
+std::vector<Route> list_otlp_routes(Runtime& runtime);
 std::vector<Route> list_claim_routes();
 std::vector<Route> list_read_routes(ReadThread& read_thread);
 std::vector<Route> list_admin_routes();

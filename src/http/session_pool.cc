@@ -11,6 +11,7 @@ namespace {
 
 constexpr size_t kCachedSessionCount = 256;
 constexpr size_t kCachedWriterCount = 1024;
+constexpr size_t kMaxWriterPendingBytes = 128 * kMiB;
 constexpr Duration kWriteRightLifetime = 1s;
 constexpr auto kIsInUse = [](const auto& object) { return object.use_count() > 1; };
 
@@ -62,8 +63,12 @@ TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decora
   session_.get_read_state().budget = &get_process_read_budget();
 }
 
-std::shared_ptr<StoryWriter> TokenSession::get_writer(const std::string& story_path) {
-  if (const auto* cached = writers_.find(story_path)) return *cached;
+Result<std::shared_ptr<StoryWriter>> TokenSession::get_writer(const std::string& story_path) {
+  if (const auto* cached = writers_.find(story_path)) {
+    const size_t pending_bytes = (*cached)->get_pending_bytes();
+    if (pending_bytes <= kMaxWriterPendingBytes) return *cached;
+    return make_error(ErrorCode::kOverloaded, "{} bytes wait to be appended to {:?}", pending_bytes, story_path);
+  }
   auto writer = std::make_shared<StoryWriter>(session_, story_path, StoryWriterOptions{});
   writers_.insert(story_path, writer);
   return writer;

@@ -21,7 +21,8 @@ class TokenSession {
   const std::string& get_token() const { return token_; }
   Session& get_session() { return session_; }
   // Concurrent requests share a story's writer, and therefore its batches. The result must not outlive this object.
-  std::shared_ptr<StoryWriter> get_writer(const std::string& story_path);
+  // Returns kOverloaded while the writer has too many pending bytes.
+  Result<std::shared_ptr<StoryWriter>> get_writer(const std::string& story_path);
 
   // Returns true without TLS, or if record_write_right was called within the last second. Keepers check each append
   // too.

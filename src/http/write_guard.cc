@@ -25,7 +25,8 @@ class WriteGuard final : public RequestHandler {
 
  private:
   void handle_reply(const Result<EmptyReply>& reply) {
-    if (!reply) return call_.response.send_error(reply.error());
+    const bool is_accepted = reply || (call_.source.empty() && reply.error().code == ErrorCode::kPermissionDenied);
+    if (!is_accepted) return call_.response.send_error(reply.error());
     call_.client->record_write_right(get_chronicle_name(call_.source));
     call_.connection.set_body_paused(false);
     handler_ = create_handler_();

@@ -15,6 +15,7 @@ constexpr std::array<std::string_view, 8> kFieldNames = {"payload",      "payloa
 }  // namespace
 
 Result<NewEvent> EventDecoder::decode_event(std::string_view text) {
+  if (raw_decoder_) return raw_decoder_->decode_event(text);
   for (Field& field : fields_) field.is_present = false;
   const Result<void> scanned =
       scanner_.scan_object(text, [this](const JsonMember& member) { return store_member(member); });

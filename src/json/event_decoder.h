@@ -7,6 +7,7 @@
 
 #include "core/units.h"
 #include "json/object_scanner.h"
+#include "json/raw_event_decoder.h"
 #include "storylog/event.h"
 
 namespace storylog {
@@ -20,9 +21,11 @@ constexpr size_t kMaxEventJsonBytes = 6 * kMaxPayloadBytes + 64 * kKiB;
 // errors, and so is a "story" field that differs from `story_path`. The client checks the size limits.
 class EventDecoder {
  public:
-  explicit EventDecoder(std::string story_path) : story_path_(std::move(story_path)) {}
+  // With `raw_paths`, each text is a payload instead; see RawEventDecoder.
+  explicit EventDecoder(std::string story_path, const std::optional<RawFieldPaths>& raw_paths = std::nullopt)
+      : story_path_(std::move(story_path)), raw_decoder_(raw_paths) {}
 
-  // The result is valid until the next call. Every failure is kInvalidArgument.
+  // The result is valid until the next call, and while `text` is. Every failure is kInvalidArgument.
   Result<NewEvent> decode_event(std::string_view text);
 
  private:
@@ -50,6 +53,7 @@ class EventDecoder {
   Result<std::optional<Timestamp>> decode_time(FieldIndex index) const;
 
   std::string story_path_;
+  std::optional<RawEventDecoder> raw_decoder_;
   ObjectScanner scanner_{"payload"};
   std::array<Field, kFieldCount> fields_;
   std::string binary_payload_;

@@ -15,10 +15,12 @@ namespace storylog {
 // whose numbers continue after the last position.
 class EventSplitter {
  public:
-  EventSplitter(size_t max_event_bytes, const LineSplitter::LineHandler& on_event)
+  // With `is_raw`, the stream is always JSON Lines, because a payload may be an array.
+  EventSplitter(size_t max_event_bytes, const LineSplitter::LineHandler& on_event, bool is_raw = false)
       : max_event_bytes_(max_event_bytes),
         on_event_(on_event),
-        lines_(max_event_bytes, std::bind_front(&EventSplitter::handle_line, this)) {}
+        lines_(max_event_bytes, std::bind_front(&EventSplitter::handle_line, this)),
+        state_(is_raw ? State::kLines : State::kDetecting) {}
   EventSplitter(const EventSplitter&) = delete;
   EventSplitter& operator=(const EventSplitter&) = delete;
 
@@ -40,7 +42,7 @@ class EventSplitter {
   size_t max_event_bytes_;
   LineSplitter::LineHandler on_event_;
   LineSplitter lines_;
-  State state_ = State::kDetecting;
+  State state_;
   std::string text_;                 // The start of the stream while kDetecting, and then the current element.
   uint64_t element_size_bytes_ = 0;  // Includes the bytes beyond the limit, which are not buffered.
   uint64_t element_count_ = 0;

@@ -77,6 +77,14 @@ Result<void> ObjectScanner::scan_object(std::string_view text, const MemberHandl
   return {};
 }
 
+Result<void> ObjectScanner::validate_value(std::string_view text) {
+  text_ = remaining_ = text;
+  skip_whitespace();
+  if (const Result<std::string_view> value = scan_value(); !value) return value.error();
+  if (!remaining_.empty()) return make_syntax_error("expected nothing after the value");
+  return {};
+}
+
 Result<void> ObjectScanner::scan_member(const MemberHandler& on_member) {
   if (!remaining_.starts_with('"')) return make_syntax_error("expected a field name in double quotes");
   const Result<std::string_view> name = scan_value();

@@ -28,6 +28,8 @@ class ObjectScanner {
 
   // Stops at the first error of `on_member`. A syntax error is kInvalidArgument and names its column.
   Result<void> scan_object(std::string_view text, const MemberHandler& on_member);
+  // Accepts one JSON value of any type, with the same errors.
+  Result<void> validate_value(std::string_view text);
 
  private:
   struct ValueParser;

@@ -18,6 +18,8 @@ struct AppendArguments {
   std::string story;
   std::optional<std::string> payload;
   std::optional<std::string> file;
+  bool is_raw = false;
+  RawFieldPaths raw_paths;
   std::string kind;
   std::string run_id;
   std::optional<std::string> operation_id;
@@ -71,6 +73,11 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
     return output.report_usage_error(
         "with --file, set operation_id, timestamp and occurred_at in each line, not as options");
   }
+  if (arguments.is_raw && !arguments.file) return output.report_usage_error("--raw needs --file");
+  if (!arguments.is_raw && arguments.raw_paths != RawFieldPaths()) {
+    return output.report_usage_error(
+        "--kind-field, --run-id-field, --operation-id-field and --occurred-at-field need --raw");
+  }
   std::optional<ClaimHolder> claim;
   if (arguments.claim_id && arguments.owner && arguments.generation) {
     claim = {*arguments.claim_id, *arguments.owner, *arguments.generation};
@@ -98,8 +105,9 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (const Result<void> opened = writer.check_spool(); !opened) return output.report_error(opened.error());
   ExitStatus status = ExitStatus::kSuccess;
   if (arguments.file) {
-    status =
-        append_file({*arguments.file, arguments.story, arguments.kind, arguments.run_id, has_spool}, writer, output);
+    FileAppend request{*arguments.file, arguments.story, arguments.kind, arguments.run_id, has_spool};
+    if (arguments.is_raw) request.raw_paths = arguments.raw_paths;
+    status = append_file(request, writer, output);
   } else {
     const NewEvent event{.payload = *arguments.payload,
                          .kind = arguments.kind,
@@ -124,6 +132,13 @@ void declare_append_command(Command& root) {
   command.add_required_option("story", arguments.story, "CHRONICLE/STORY");
   command.add_option("payload", arguments.payload, "The payload of one event");
   command.add_option("--file", arguments.file, "JSON Lines with one event per line; - reads standard input");
+  command.add_flag("--raw", arguments.is_raw, "With --file, each line is a payload, as other tools write them");
+  command.add_option("--kind-field", arguments.raw_paths.kind, "With --raw, the member that has the kind");
+  command.add_option("--run-id-field", arguments.raw_paths.run_id, "With --raw, the member that has the run id");
+  command.add_option("--operation-id-field", arguments.raw_paths.operation_id,
+                     "With --raw, the member that has the operation id");
+  command.add_option("--occurred-at-field", arguments.raw_paths.occurred_at,
+                     "With --raw, the member that has the time at which the event happened");
   command.add_option("--kind", arguments.kind, "The event's kind; with --file, the default kind");
   command.add_option("--run-id", arguments.run_id, "The event's run id; with --file, the default run id");
   command.add_option("--operation-id", arguments.operation_id, "Makes a retry safe; generated if omitted");

@@ -55,15 +55,16 @@ Result<void> read_lines(const std::string& file_path, EventSplitter& splitter) {
 }
 
 Result<void> submit_lines(const FileAppend& request, const Writer& writer, AppendResultQueue& results) {
-  EventDecoder decoder(request.story_path);
-  EventSplitter splitter(kMaxEventJsonBytes, [&](uint64_t line_number, const Result<std::string_view>& line) {
+  EventDecoder decoder(request.story_path, request.raw_paths);
+  const auto submit_line = [&](uint64_t line_number, const Result<std::string_view>& line) {
     AppendCallback store_result = results.reserve_result(line_number);
     Result<NewEvent> event = line ? decoder.decode_event(*line) : line.error();
     if (!event) return store_result(AppendError{event.error()});
     if (event->kind.empty()) event->kind = request.default_kind;
     if (event->run_id.empty()) event->run_id = request.default_run_id;
     writer.append(*event, std::move(store_result));
-  });
+  };
+  EventSplitter splitter(kMaxEventJsonBytes, submit_line, request.raw_paths.has_value());
   return read_lines(request.file_path, splitter);
 }
 

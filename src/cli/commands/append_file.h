@@ -1,8 +1,10 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "cli/output.h"
+#include "json/raw_event_decoder.h"
 #include "storylog/client.h"
 
 namespace storylog::cli {
@@ -13,6 +15,7 @@ struct FileAppend {
   std::string default_kind;  // For lines without one.
   std::string default_run_id;
   bool has_spool = false;
+  std::optional<RawFieldPaths> raw_paths;  // Present if each line is a payload.
 };
 
 // Appends the event of each JSON line and writes one result per event, in input order, without waiting for the end of

@@ -21,6 +21,7 @@ ResponseWriter::ResponseWriter(Runtime& runtime, Connection& connection, Duratio
       drain_timer_(runtime.create_timer()) {}
 
 void ResponseWriter::start_request(const Request& request) {
+  error_sender_ = nullptr;
   has_started_ = is_endless_ = false;
   is_request_complete_ = request.body_size_bytes == 0;
   keeps_alive_ = request.keeps_alive;
@@ -43,6 +44,7 @@ void ResponseWriter::send_json(Status status, const json::object& object) {
 }
 
 void ResponseWriter::send_error(const Error& error, const json::object& details) {
+  if (error_sender_) return error_sender_(error);
   send_json(get_error_status(error.code), encode_error(error, details));
 }
 

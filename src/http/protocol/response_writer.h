@@ -40,6 +40,9 @@ class ResponseWriter {
   // `value` must not contain a line break. Requires !has_started().
   void add_header(std::string_view name, std::string_view value);
 
+  // Replaces the implementation of send_error until the next request, for a protocol that has its own errors.
+  void set_error_sender(std::function<void(const Error&)> error_sender) { error_sender_ = std::move(error_sender); }
+
   // Each of these sends a whole response.
   void send_response(Status status, std::string_view content_type, std::string body);
   void send_json(Status status, const json::object& object);
@@ -71,6 +74,7 @@ class ResponseWriter {
   Duration stall_timeout_;
   Handlers handlers_;
   std::unique_ptr<Timer> drain_timer_;
+  std::function<void(const Error&)> error_sender_;
   std::string header_fields_;
   bool has_started_ = false;
   bool is_request_complete_ = false;

@@ -37,6 +37,10 @@ Status get_error_status(ErrorCode code) {
   return Status::kInternalServerError;
 }
 
+bool is_transient(ErrorCode code) {
+  return code == ErrorCode::kUnavailable || code == ErrorCode::kOverloaded || code == ErrorCode::kOutcomeUnknown;
+}
+
 std::string_view get_reason_phrase(Status status) {
   return obsolete_reason(static_cast<boost::beast::http::status>(status));
 }

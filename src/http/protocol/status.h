@@ -16,6 +16,8 @@ enum class Status {
   kMethodNotAllowed = 405,
   kConflict = 409,
   kGone = 410,
+  kContentTooLarge = 413,
+  kUnsupportedMediaType = 415,
   kUnprocessableEntity = 422,
   kTooManyRequests = 429,
   kInternalServerError = 500,
@@ -25,6 +27,8 @@ enum class Status {
 
 // The mapping that docs/user/http.md specifies.
 Status get_error_status(ErrorCode code);
+// Returns whether an append that failed with `code` can succeed when it is sent again.
+bool is_transient(ErrorCode code);
 std::string_view get_reason_phrase(Status status);
 
 }  // namespace storylog::http

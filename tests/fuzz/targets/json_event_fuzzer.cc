@@ -59,12 +59,15 @@ bool check_input(std::string_view input) {
   const std::vector<std::string> lines = split_lines(input.substr(1), input.size());
   STORYLOG_CHECK(lines == split_lines(input.substr(1), load_value<uint8_t>(input.data()) + 1));
   EventDecoder decoder(kStory);
+  EventDecoder raw_decoder(kStory, RawFieldPaths{"kind", "payload.a", "payload.a.b", "timestamp"});
   bool are_all_valid = true;
   for (const std::string& line : lines) {
     const Result<NewEvent> event = decoder.decode_event(line);
     STORYLOG_CHECK(event.has_value() == EventDecoder(kStory).decode_event(line).has_value(),
                    "earlier lines had an effect");
     if (event) check_round_trip(*event);
+    const Result<NewEvent> raw_event = raw_decoder.decode_event(line);
+    STORYLOG_CHECK(!raw_event || ObjectScanner().validate_value(raw_event->payload));
     are_all_valid = are_all_valid && event;
   }
   return are_all_valid;

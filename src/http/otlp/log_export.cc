@@ -1,0 +1,42 @@
+#include "http/otlp/log_export.h"
+
+#include "core/format.h"
+#include "core/logging.h"
+#include "http/otlp/json_transcoder.h"
+#include "http/otlp/protobuf_reader.h"
+
+namespace storylog::http::otlp {
+
+Result<LogExport> split_log_export(std::string body, Encoding encoding) {
+  STORYLOG_CHECK(body.size() <= kMaxBodyBytes);
+  LogExport result{.body_hash = compute_hash128(body)};
+  if (encoding == Encoding::kJson) {
+    Result<TranscodedRequest> request = transcode_json_request(body);
+    if (!request) return request.error();
+    body = std::move(request->message);
+    result.omitted_record_count = request->omitted_record_count;
+    result.first_record_error = std::move(request->first_record_error);
+  }
+  result.message = std::make_unique<const std::string>(std::move(body));
+  size_t record_count = 0;
+  try {
+    for_each_value(*result.message, ExportRequest::kResourceLogs, [&](std::string_view resource_logs) {
+      const std::string_view resource = find_bytes(resource_logs, ResourceLogs::kResource);
+      for_each_value(resource_logs, ResourceLogs::kScopeLogs, [&](std::string_view scope_logs) {
+        const std::string_view scope = find_bytes(scope_logs, ScopeLogs::kScope);
+        for_each_value(scope_logs, ScopeLogs::kLogRecords, [&](std::string_view log_record) {
+          if (++record_count <= kMaxRecordCount) result.records.push_back({resource, scope, log_record});
+        });
+      });
+    });
+  } catch (const protozero::exception& exception) {
+    return make_error(ErrorCode::kInvalidArgument, "the body is not an ExportLogsServiceRequest: {}", exception.what());
+  }
+  if (record_count > kMaxRecordCount) {
+    return make_error(ErrorCode::kInvalidArgument, "the request has {} log records; the limit is {}", record_count,
+                      kMaxRecordCount);
+  }
+  return result;
+}
+
+}  // namespace storylog::http::otlp
