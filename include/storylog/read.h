@@ -39,6 +39,9 @@ struct ReplayOptions {
   std::optional<uint64_t> last;                           // The last this many events.
   bool latest = false;                                    // The last event of each (story, run id, kind).
   std::optional<std::vector<std::string>> operation_ids;  // The events with these ids.
+
+  // Unless it is empty, each payload is reduced to a JSON object with the members at these paths, such as "eval.loss".
+  std::vector<std::string> fields;
 };
 
 struct FollowOptions {
@@ -49,6 +52,7 @@ struct FollowOptions {
   Duration timeout = std::chrono::seconds(60);
   uint32_t page_bytes = 1 << 20;
   bool skip_lost = false;
+  std::vector<std::string> fields;
 };
 
 // A stored event. The batch that holds it owns the viewed bytes.

@@ -56,6 +56,9 @@ class WorkerPool {
   // or for the event loop, and must not use the Runtime, except for its FileSystem.
   virtual void submit_job(Task job, Task on_complete) = 0;
 
+  // Lets the machine's other threads run first whenever they have work.
+  virtual void lower_priority() {}
+
   // Like submit_job, and passes the result of `job` to `on_complete`.
   template <typename Job, typename Completion>
   void compute_result(Job job, Completion on_complete) {

@@ -11,6 +11,7 @@
 #include "schema/event_selection.h"
 #include "schema/segment_block.h"
 #include "schema/story.h"
+#include "schema/summary_query.h"
 
 namespace storylog {
 
@@ -63,9 +64,13 @@ struct ReadTierRequest {
   bool includes_lost_ranges = false;  // Returns the surviving events of a lost range instead of kDataLoss.
   EventSelection selection;
   Duration queued_reply_delay{};  // Unless it is zero, a busy merger sends a reply with is_queued after this time.
+  // The merger may replace the events of a page by one partial summary; see summary/partial_summary.h. Requires no
+  // selection and no request for blocks.
+  std::optional<SummaryQuery> summary;
 
   STORYLOG_FIELDS((1, story), (2, position), (3, end), (4, filter), (5, max_bytes), (6, tier), (7, accepts_slices),
-                  (8, requests_blocks), (20, includes_lost_ranges), (40, selection), (140, queued_reply_delay))
+                  (8, requests_blocks), (20, includes_lost_ranges), (40, selection), (140, queued_reply_delay),
+                  (180, summary))
 };
 
 struct TierWatermarks {

@@ -1,6 +1,7 @@
 #include "runtime/linux/thread_pool.h"
 
 #include <pthread.h>
+#include <unistd.h>
 
 #include <tuple>
 
@@ -77,7 +78,13 @@ std::optional<ThreadPool::QueuedJob> ThreadPool::wait_for_job() {
 }
 
 void ThreadPool::run_jobs() {
-  while (std::optional<QueuedJob> queued_job = wait_for_job()) run_job(std::move(*queued_job));
+  constexpr int kNiceIncrement = 10;
+  bool has_low_priority = false;
+  while (std::optional<QueuedJob> queued_job = wait_for_job()) {
+    // On Linux, the nice value belongs to the calling thread.
+    if (needs_low_priority_ && !std::exchange(has_low_priority, true)) std::ignore = ::nice(kNiceIncrement);
+    run_job(std::move(*queued_job));
+  }
 }
 
 void ThreadPool::run_job(QueuedJob queued_job) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -23,6 +24,7 @@ class ThreadPool final : public WorkerPool {
   ~ThreadPool() override;
 
   void submit_job(Task job, Task on_complete) override;
+  void lower_priority() override { needs_low_priority_ = true; }
 
  private:
   struct QueuedJob {
@@ -42,6 +44,7 @@ class ThreadPool final : public WorkerPool {
   const bool allows_inline_jobs_;
   LoopTimer retry_timer_;
   CallbackScope completion_scope_;
+  std::atomic<bool> needs_low_priority_ = false;
   std::mutex mutex_;
   std::condition_variable queue_changed_;
   std::deque<QueuedJob> queue_;
