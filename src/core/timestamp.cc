@@ -6,7 +6,6 @@
 #include <array>
 #include <charconv>
 #include <cmath>
-#include <regex>
 
 #include "core/format.h"
 
@@ -30,31 +29,53 @@ Error make_range_error(std::string_view text) {
   return make_error(ErrorCode::kInvalidArgument, "time {:?} is outside the years 1970 to 2261", text);
 }
 
-const std::regex& get_rfc3339_pattern() {
-  static const std::regex kPattern(R"((\d{4})-(\d\d)-(\d\d)[Tt ]([01]\d|2[0-3]):([0-5]\d):([0-5]\d|60)(?:\.(\d{1,9}))?)"
-                                   R"((?:[Zz]|([+-])([01]\d|2[0-3]):([0-5]\d)))");
-  return kPattern;
+// In `pattern`, '0' stands for any digit, and '?' for any character.
+bool matches_pattern(std::string_view text, std::string_view pattern) {
+  return std::ranges::equal(text, pattern, [](char actual, char expected) {
+    return expected == '0' ? actual >= '0' && actual <= '9' : expected == '?' || actual == expected;
+  });
 }
 
-// A child that is forked during the function's first call would wait forever for the guard of its static.
-[[maybe_unused]] const std::regex& initial_pattern = get_rfc3339_pattern();
+int parse_digits(std::string_view digits) {
+  int number = 0;
+  for (const char digit : digits) number = number * 10 + (digit - '0');
+  return number;
+}
 
+// Plain JSON Lines call this once per event, where std::regex took longer than all other decoding.
 Result<Timestamp> parse_rfc3339(std::string_view text) {
-  constexpr size_t kMaxLength = 35;
-  std::match_results<std::string_view::const_iterator> match;
-  if (text.size() > kMaxLength || !std::regex_match(text.begin(), text.end(), match, get_rfc3339_pattern())) {
+  const auto make_syntax_error = [text] {
     return make_error(ErrorCode::kInvalidArgument,
                       "time {:?} is neither RFC 3339 with an offset (2027-01-08T01:02:03Z) nor integer nanoseconds",
                       text);
+  };
+  constexpr std::string_view kPrefixPattern = "0000-00-00?00:00:00";
+  constexpr std::string_view kFractionPattern = ".000000000";
+  const size_t zone_index = text.find_first_of("Zz+-", kPrefixPattern.size());
+  if (zone_index == std::string_view::npos) return make_syntax_error();
+  const std::string_view fraction = text.substr(kPrefixPattern.size(), zone_index - kPrefixPattern.size());
+  const std::string_view zone =
+      text.substr(zone_index) == "Z" || text.substr(zone_index) == "z" ? "+00:00" : text.substr(zone_index);
+  if (!matches_pattern(text.substr(0, kPrefixPattern.size()), kPrefixPattern) ||
+      std::string_view("Tt ").find(text[10]) == std::string_view::npos || fraction == "." ||
+      !matches_pattern(fraction, kFractionPattern.substr(0, fraction.size())) ||
+      !(matches_pattern(zone, "+00:00") || matches_pattern(zone, "-00:00"))) {
+    return make_syntax_error();
   }
-  const auto get_number = [&](size_t group) { return match[group].matched ? std::stoi(match.str(group)) : 0; };
-  const date::year_month_day day = date::year(get_number(1)) / get_number(2) / get_number(3);
+  const auto get_number = [text](size_t index) { return parse_digits(text.substr(index, 2)); };
+  const int zone_hours = parse_digits(zone.substr(1, 2));
+  const int zone_minutes = parse_digits(zone.substr(4));
+  if (get_number(11) > 23 || get_number(14) > 59 || get_number(17) > 60 || zone_hours > 23 || zone_minutes > 59)
+    return make_syntax_error();
+  const date::year_month_day day = date::year(parse_digits(text.substr(0, 4))) / get_number(5) / get_number(8);
   if (!day.ok()) return make_error(ErrorCode::kInvalidArgument, "time {:?} has a date that does not exist", text);
-  const auto offset = (1h * get_number(9) + 1min * get_number(10)) * (match.str(8) == "-" ? -1 : 1);
+  const auto offset = (1h * zone_hours + 1min * zone_minutes) * (zone[0] == '-' ? -1 : 1);
   const date::sys_seconds seconds =
-      date::sys_days(day) + 1h * get_number(4) + 1min * get_number(5) + 1s * get_number(6) - offset;
+      date::sys_days(day) + 1h * get_number(11) + 1min * get_number(14) + 1s * get_number(17) - offset;
   if (seconds < date::sys_seconds() || seconds >= kTimeLimit) return make_range_error(text);
-  return seconds + Duration(std::stoi(fmt::format("{:0<9}", match.str(7))));
+  Duration nanoseconds(fraction.empty() ? 0 : parse_digits(fraction.substr(1)));
+  for (size_t size = fraction.size(); size < kFractionPattern.size(); ++size) nanoseconds *= 10;
+  return seconds + nanoseconds;
 }
 
 }  // namespace

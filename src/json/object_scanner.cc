@@ -94,7 +94,7 @@ Result<void> ObjectScanner::scan_member(const MemberHandler& on_member) {
   const std::string_view source = remaining_;
   const Result<std::string_view> value = scan_value();
   if (value) return on_member({member_name_, *value, source.starts_with('"')});
-  if (member_name_ != lenient_name_) return value.error();
+  if (lenient_name_.empty() || member_name_ != lenient_name_) return value.error();
   const std::optional<JsonMember> member = scan_normalized_value(source);
   return member ? on_member(*member) : value.error();
 }

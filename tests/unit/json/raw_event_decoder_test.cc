@@ -24,6 +24,7 @@ TEST(RawEventDecoderTest, NormalizesNonFiniteNumbersAndUnpairedSurrogates) {
   ASSERT_TRUE(event) << event.error().message;
   EXPECT_EQ(event->payload, "{\"loss\": \"NaN\"\t, \"a\": {\"run\": \"\\ufffd\"}}");
   EXPECT_EQ(event->run_id, "\uFFFD");
+  EXPECT_EQ(decoder.decode_event(R"({"": NaN})")->payload, "{\"\": \"NaN\"\t}");
 }
 
 TEST(RawEventDecoderTest, FindsMembersByPathAndForgetsThemAtTheNextLine) {
