@@ -13,17 +13,13 @@ constexpr Duration kProbeInterval = 500ms;
 
 class SessionCall : protected RetriedCall::Handler {
  public:
-  SessionCall(TaskId id, Session& session, NodeHealth* health, ErasedRequest&& request, Duration timeout)
+  SessionCall(TaskId id, Session& session, NodeHealth* health, ErasedRequest&& request)
       : session_(session),
-        deadline_(session.get_runtime().get_monotonic_time() + timeout),
-        call_(session.get_runtime(), *this, health),
+        call_(session.get_runtime(), *this, health, &session.get_rpc_client()),
         id_(id),
         request_(std::move(request)) {}
 
-  void start_call(RetryPolicy policy) {
-    policy.timeout = session_.get_time_until(deadline_);
-    call_.start_call(policy);
-  }
+  void start_call(const RetryPolicy& policy) { call_.start_call(policy); }
 
  protected:
   // Runs before an attempt is reported as failed.
@@ -36,9 +32,11 @@ class SessionCall : protected RetriedCall::Handler {
     call_.report_failure(node_name, error, min_delay);
   }
 
+  Duration get_remaining_time() const { return session_.get_time_until(call_.get_deadline()); }
+
   // `node_name` is that of the destination's relay, if it has one.
   void send_request(const std::string& node_name, const Destination& destination, Duration max_timeout) {
-    request_.send_attempt(destination, std::min(max_timeout, session_.get_time_until(deadline_)),
+    request_.send_attempt(destination, std::min(max_timeout, get_remaining_time()),
                           call_.get_scope().bind(std::bind_front(&SessionCall::handle_result, this, node_name)));
   }
 
@@ -54,7 +52,6 @@ class SessionCall : protected RetriedCall::Handler {
   }
 
   Session& session_;
-  const MonotonicTime deadline_;
   RetriedCall call_;
 
  private:
@@ -97,7 +94,7 @@ class CoordinatorCall final : public SessionCall {
     ++pending_attempt_count_;
     // The attempt ends before the call does, because its error says whether the connection could be opened.
     constexpr Duration kDeadlineMargin = 200us;
-    const Duration remaining_time = std::max(session_.get_time_until(deadline_) - kDeadlineMargin, kDeadlineMargin);
+    const Duration remaining_time = std::max(get_remaining_time() - kDeadlineMargin, kDeadlineMargin);
     send_request(node.name, {node.address}, std::min(attempt_timeout_, remaining_time));
   }
   // If all coordinators are slow, hedging at most doubles their load.
@@ -131,10 +128,12 @@ class CoordinatorCall final : public SessionCall {
 // Starts again whenever the partition has a new epoch, for which it watches after a failure or a stall.
 class LeaderCall final : public SessionCall {
  public:
-  LeaderCall(TaskId id, Session& session, PartitionId partition, ErasedRequest request, Duration timeout)
-      : SessionCall(id, session, &session.get_node_health(), std::move(request), timeout), partition_(partition) {}
+  LeaderCall(TaskId id, Session& session, PartitionId partition, ErasedRequest request)
+      : SessionCall(id, session, &session.get_node_health(), std::move(request)), partition_(partition) {}
 
-  void start_attempts() { start_call({.hedge_delay = 100ms, .has_independent_copies = true}); }
+  void start_attempts(Duration timeout) {
+    start_call({.timeout = timeout, .hedge_delay = 100ms, .has_independent_copies = true});
+  }
 
  private:
   std::vector<NodeEndpoint> list_nodes() override {
@@ -211,7 +210,7 @@ class LeaderCall final : public SessionCall {
   void watch_route() {
     watch_scope_.cancel_callbacks();
     session_.wait_for_newer_route(partition_, epoch_, kRouteWatchTimeout, watch_scope_.bind([this] {
-      session_.has_newer_route(partition_, epoch_) ? start_attempts() : watch_route();
+      session_.has_newer_route(partition_, epoch_) ? start_attempts(get_remaining_time()) : watch_route();
     }));
   }
 
@@ -228,12 +227,12 @@ class LeaderCall final : public SessionCall {
 void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout,
                             Duration hedge_delay) {
   session.get_scheduler()
-      .create_task<CoordinatorCall>(session, &health, std::move(request), timeout)
-      .start_call({.hedge_delay = hedge_delay});
+      .create_task<CoordinatorCall>(session, &health, std::move(request))
+      .start_call({.timeout = timeout, .hedge_delay = hedge_delay});
 }
 
 void start_leader_call(Session& session, PartitionId partition, ErasedRequest request, Duration timeout) {
-  session.get_scheduler().create_task<LeaderCall>(session, partition, std::move(request), timeout).start_attempts();
+  session.get_scheduler().create_task<LeaderCall>(session, partition, std::move(request)).start_attempts(timeout);
 }
 
 }  // namespace storylog::client

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/coverage.h"
 #include "core/logging.h"
 #include "core/serialization.h"
 
@@ -14,6 +15,11 @@ constexpr Duration kMinReconnectInterval = 2ms;
 constexpr Duration kMaxReconnectInterval = 50ms;
 // TCP retransmission backs off exponentially, so after a network partition a new connection recovers sooner.
 constexpr Duration kMaxSilenceDuration = 2s;
+constexpr Duration kMinSlowFrameDuration = 5ms;
+constexpr Duration kMinCheckInterval = 10ms;
+constexpr Duration kMinRoundTripTime = 10ms;
+constexpr Duration kMaxRoundTripTime = 1s;
+constexpr Duration kRoundTripLifetime = 250ms;
 
 // Release 0.4.0 and older ones refuse another version with kUnauthenticated.
 Error translate_version_refusal(const Error& error) {
@@ -42,7 +48,7 @@ void ClientChannel::start_call(MethodId method, ClusterVersion version, std::str
   }
   const uint64_t call_id = ++last_call_id_;
   const MonotonicTime now = runtime_.get_monotonic_time();
-  calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, timeout, std::move(callback)});
+  calls_.emplace_hint(calls_.end(), call_id, PendingCall{now, now, now + timeout, 0, timeout, std::move(callback)});
   deadlines_.emplace_hint(deadlines_.end(), now + timeout, call_id);
   arm_deadline_timer();
   send_request({.version = version, .method = method, .call_id = call_id}, body, std::move(attachment));
@@ -59,7 +65,10 @@ Result<void> ClientChannel::check_request(ClusterVersion version, size_t message
 
 void ClientChannel::send_request(const FrameHeader& header, std::string_view body, SharedBytes attachment) {
   std::string prefix = encode_frame_prefix(header, body, attachment.view());
-  if (state_ == State::kConnected) return write_request(prefix, std::move(attachment));
+  if (state_ == State::kConnected) {
+    calls_.rbegin()->second.end_offset = write_request(prefix, std::move(attachment));
+    return;
+  }
   unsent_size_bytes_ += prefix.size() + attachment.size();
   unsent_requests_.push_back({header.call_id, std::move(prefix), std::move(attachment)});
   schedule_connection();
@@ -97,12 +106,15 @@ void ClientChannel::send_unsent_requests() {
   connection_timer_->cancel();
   unsent_size_bytes_ = 0;
   for (UnsentRequest& request : std::exchange(unsent_requests_, {})) {
-    const bool has_timed_out = !calls_.contains(request.call_id);
-    if (!has_timed_out) write_request(request.frame_prefix, std::move(request.attachment));
+    const auto call = calls_.find(request.call_id);
+    if (call == calls_.end()) continue;  // It has timed out.
+    call->second.end_offset = write_request(request.frame_prefix, std::move(request.attachment));
+    // The handshake of a long link takes round trips of its own.
+    call->second.upload_time = std::min(last_receive_time_, call->second.send_time + 2 * get_round_trip_time());
   }
 }
 
-void ClientChannel::write_request(std::string_view frame_prefix, SharedBytes attachment) {
+int64_t ClientChannel::write_request(std::string_view frame_prefix, SharedBytes attachment) {
   const ClusterId cluster = runtime_.get_cluster_id() ? runtime_.get_cluster_id() : expected_cluster_;
   const ClusterVersion newest_version = runtime_.get_supported_versions().newest;
   if (sent_expectation_.cluster != cluster || sent_expectation_.newest_version != newest_version) {
@@ -111,14 +123,61 @@ void ClientChannel::write_request(std::string_view frame_prefix, SharedBytes att
     connection_->write(encode_frame_prefix({.method = ExpectClusterRequest::kMethod}, serialize(sent_expectation_), {}),
                        {});
   }
-  written_bytes_ += std::ssize(frame_prefix) + static_cast<int64_t>(attachment.size());
+  const int64_t end_offset = upload_.record_write(frame_prefix.size() + attachment.size());
   connection_->write(frame_prefix, std::move(attachment));
+  schedule_upload_sample();
+  return end_offset;
 }
 
-UploadProgress ClientChannel::get_upload_progress() const {
+void ClientChannel::schedule_upload_sample() {
+  if (!upload_.needs_samples()) return;
+  if (!upload_timer_) upload_timer_ = runtime_.create_timer();
+  if (upload_timer_->is_pending()) return;
+  upload_.start_interval();
+  upload_timer_->start(UploadTracker::kSampleInterval, [this] { sample_upload(); });
+}
+
+void ClientChannel::sample_upload() {
+  if (!upload_.needs_samples()) return;
+  if (const std::optional<int64_t> offset = upload_.add_sample(connection_->get_unacknowledged_bytes())) {
+    upload_time_ = runtime_.get_monotonic_time();
+    for (auto call = calls_.rbegin(); call != calls_.rend() && call->second.end_offset > *offset; ++call)
+      call->second.upload_time = upload_time_;
+  }
+  if (!calls_.empty()) schedule_upload_sample();
+}
+
+void ClientChannel::send_ping() {
+  if (ping_id_ != kNoCallId || state_ != State::kConnected) return;
+  ping_id_ = ++last_call_id_;
+  ping_time_ = runtime_.get_monotonic_time();
+  write_request(encode_frame_prefix({.method = kPingMethod, .call_id = ping_id_}, {}, {}), {});
+}
+
+Duration ClientChannel::compute_silence(MonotonicTime upload_time, MonotonicTime progress_time) const {
+  return std::max(std::max(answered_time_, upload_time) - upload_time, runtime_.get_monotonic_time() - progress_time);
+}
+
+// Unlike a timeout, it ignores small replies. They would delay each hedge until the server had stopped sending them.
+Duration ClientChannel::measure_transfer_duration(MonotonicTime send_time) {
+  MonotonicTime upload_time = send_time;
+  if (upload_time_ > send_time) {
+    const auto call =
+        std::ranges::find_if(calls_, [&](const auto& entry) { return entry.second.send_time >= send_time; });
+    upload_time = call != calls_.end() ? call->second.upload_time : upload_time_;
+  }
+  const MonotonicTime download_time = decoder_.has_partial_frame() ? last_receive_time_ : download_time_;
+  if (download_time > upload_time) send_ping();
+  return runtime_.get_monotonic_time() - send_time - compute_silence(upload_time, std::max(upload_time, download_time));
+}
+
+Duration ClientChannel::get_round_trip_time() {
   if (state_ != State::kConnected) return {};
-  const size_t pending_bytes = connection_->get_unacknowledged_bytes();
-  return {written_bytes_ - static_cast<int64_t>(pending_bytes), pending_bytes};
+  if (const MonotonicTime now = runtime_.get_monotonic_time(); now >= round_trip_expiry_) {
+    round_trip_expiry_ = now + kRoundTripLifetime;
+    round_trip_time_ = std::min(connection_->get_round_trip_time(), kMaxRoundTripTime);
+  }
+  return round_trip_time_ >= kMinRoundTripTime ? round_trip_time_ : 0ns;
 }
 
 void ClientChannel::close_connection(const Error& cause) {
@@ -132,9 +191,14 @@ void ClientChannel::close_connection(const Error& cause) {
   state_ = State::kIdle;
   connection_.reset();
   connection_timer_->cancel();
+  if (decoder_.has_partial_frame()) download_time_ = last_receive_time_;
   decoder_ = {};
   sent_expectation_ = {};
-  written_bytes_ = 0;
+  has_received_bytes_ = false;
+  upload_ = {};
+  upload_timer_.reset();
+  ping_id_ = kNoCallId;
+  round_trip_expiry_ = MonotonicTime::min();
   silence_start_time_.reset();
   unsent_requests_.clear();
   unsent_size_bytes_ = 0;
@@ -149,12 +213,15 @@ void ClientChannel::close_connection(const Error& cause) {
 
 void ClientChannel::handle_data(std::string_view bytes) {
   last_receive_time_ = runtime_.get_monotonic_time();
+  has_received_bytes_ = true;
   silence_start_time_.reset();
   const CallbackScope::Observer lifetime = scope_.create_observer();
   while (!bytes.empty() && !lifetime.expired()) {
+    if (!decoder_.has_partial_frame()) frame_start_time_ = last_receive_time_;
     Result<std::optional<Frame>> frame = decoder_.decode_frame(bytes);
     if (!frame) return close_connection(frame.error());
     if (!*frame) return;
+    if (last_receive_time_ - frame_start_time_ >= kMinSlowFrameDuration) download_time_ = last_receive_time_;
     if (auto result = handle_frame(std::move(**frame)); !result) return close_connection(result.error());
   }
 }
@@ -171,7 +238,13 @@ Result<void> ClientChannel::handle_frame(Frame frame) {
                       static_cast<int>(frame.header.type));
   }
   reconnect_interval_ = kMinReconnectInterval;
+  if (ping_id_ != kNoCallId && frame.header.call_id >= ping_id_) {
+    ping_id_ = kNoCallId;
+    answered_time_ = std::max(answered_time_, ping_time_);
+  }
   if (const auto iterator = calls_.find(frame.header.call_id); iterator != calls_.end()) {
+    answered_time_ = std::max(answered_time_, iterator->second.send_time);
+    upload_.record_delivery(iterator->second.end_offset);
     remove_call(iterator).callback(std::move(reply));
   }
   return {};
@@ -179,7 +252,7 @@ Result<void> ClientChannel::handle_frame(Frame frame) {
 
 ClientChannel::PendingCall ClientChannel::remove_call(CallMap::iterator iterator) {
   PendingCall call = std::move(iterator->second);
-  deadlines_.erase({call.start_time + call.timeout, iterator->first});
+  deadlines_.erase({call.check_time, iterator->first});
   calls_.erase(iterator);
   STORYLOG_CHECK(deadlines_.size() == calls_.size());
   return call;
@@ -193,16 +266,36 @@ void ClientChannel::arm_deadline_timer() {
                          [this] { expire_calls(); });
 }
 
+// A reply may be queued behind the bytes that are arriving. The reply to a ping shows that it was not.
+bool ClientChannel::try_postpone_timeout(CallMap::iterator iterator) {
+  if (state_ != State::kConnected) return false;
+  auto& [call_id, call] = *iterator;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration overdue_time = now - (call.upload_time + call.timeout);
+  Duration delay = -overdue_time;
+  if (overdue_time >= 0ns) {
+    const MonotonicTime progress_time = has_received_bytes_ ? last_receive_time_ : MonotonicTime::min();
+    delay = call.timeout -
+            compute_silence(call.upload_time, std::max(call.upload_time, progress_time) + get_round_trip_time());
+    if (delay <= 0ns) return false;
+    if (progress_time > call.upload_time) send_ping();
+    delay = std::min(delay, std::max(kMinCheckInterval, overdue_time / 8));
+  }
+  STORYLOG_COVER("rpc.timeout_postponed");
+  deadlines_.erase({std::exchange(call.check_time, now + delay), call_id});
+  deadlines_.emplace(call.check_time, call_id);
+  return true;
+}
+
 void ClientChannel::expire_calls() {
   const MonotonicTime now = runtime_.get_monotonic_time();
   const CallbackScope::Observer lifetime = scope_.create_observer();
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
-    const PendingCall call = remove_call(calls_.find(deadlines_.begin()->second));
+    const auto iterator = calls_.find(deadlines_.begin()->second);
+    if (try_postpone_timeout(iterator)) continue;
+    const PendingCall call = remove_call(iterator);
     if (state_ == State::kConnected) {
-      if (!silence_start_time_) {
-        silence_start_time_ = std::max(call.start_time, last_receive_time_);
-        silence_start_progress_ = get_upload_progress();
-      }
+      if (!silence_start_time_) silence_start_time_ = std::max(call.upload_time, last_receive_time_);
       call.callback(make_error(ErrorCode::kOutcomeUnknown, "no reply from {} within {}", address_, call.timeout));
     } else {
       call.callback(make_error(ErrorCode::kUnavailable, "cannot connect to {} within {}{}", address_, call.timeout,
@@ -212,11 +305,8 @@ void ClientChannel::expire_calls() {
   }
   deadline_timer_expiry_ = MonotonicTime::max();
   arm_deadline_timer();
-  if (!silence_start_time_ || now - *silence_start_time_ < kMaxSilenceDuration) return;
-  const UploadProgress progress = get_upload_progress();
-  if (!progress.has_advanced_since(std::exchange(silence_start_progress_, progress)))
-    return close_connection(make_error(ErrorCode::kUnavailable, "nothing was received for {}", kMaxSilenceDuration));
-  silence_start_time_ = now;
+  if (silence_start_time_ && now - std::max(*silence_start_time_, upload_time_) >= kMaxSilenceDuration)
+    close_connection(make_error(ErrorCode::kUnavailable, "nothing was received for {}", kMaxSilenceDuration));
 }
 
 }  // namespace storylog::rpc

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "rpc/frame.h"
-#include "rpc/upload_progress.h"
+#include "rpc/upload_tracker.h"
 #include "runtime/callback_scope.h"
 #include "runtime/runtime.h"
 
@@ -26,7 +26,9 @@ class ClientChannel {
 
   const Address& get_address() const { return address_; }
   bool is_connected() const { return state_ == State::kConnected; }
-  UploadProgress get_upload_progress() const;
+  // See TransferMonitor.
+  Duration measure_transfer_duration(MonotonicTime send_time);
+  Duration get_round_trip_time();
 
   void start_call(MethodId method, ClusterVersion version, std::string_view body, SharedBytes attachment,
                   Duration timeout, Callback<EncodedMessage> callback);
@@ -40,7 +42,10 @@ class ClientChannel {
   enum class State { kIdle, kConnecting, kConnected };
 
   struct PendingCall {
-    MonotonicTime start_time;
+    MonotonicTime send_time;
+    MonotonicTime upload_time;  // The last progress of a slow upload up to the request's end, or else `send_time`.
+    MonotonicTime check_time;   // Its key in `deadlines_`.
+    int64_t end_offset = 0;     // Of the request; see UploadTracker.
     Duration timeout;
     Callback<EncodedMessage> callback;
   };
@@ -57,14 +62,22 @@ class ClientChannel {
 
   void open_connection();
   void send_unsent_requests();
-  void write_request(std::string_view frame_prefix, SharedBytes attachment);
+  // Returns the offset of the request's end.
+  int64_t write_request(std::string_view frame_prefix, SharedBytes attachment);
   void close_connection(const Error& cause);
 
   void handle_data(std::string_view bytes);
   Result<void> handle_frame(Frame frame);
 
+  void schedule_upload_sample();
+  void sample_upload();
+  void send_ping();
+  // Returns for how long the server is known to have left a request unanswered, or the connection to have stalled.
+  Duration compute_silence(MonotonicTime upload_time, MonotonicTime progress_time) const;
+
   PendingCall remove_call(CallMap::iterator iterator);
   void arm_deadline_timer();
+  bool try_postpone_timeout(CallMap::iterator iterator);
   void expire_calls();
 
   Runtime& runtime_;
@@ -80,10 +93,21 @@ class ClientChannel {
   std::unique_ptr<Timer> connection_timer_;  // The delay before connecting, then the connect timeout.
   MonotonicTime next_connection_time_;
   Duration reconnect_interval_;
-  MonotonicTime last_receive_time_;
+  MonotonicTime last_receive_time_;  // Or else the time of the connection's establishment.
+  bool has_received_bytes_ = false;
   std::optional<MonotonicTime> silence_start_time_;  // Set while calls time out and nothing is received.
-  UploadProgress silence_start_progress_;
-  int64_t written_bytes_ = 0;  // To the current connection.
+
+  UploadTracker upload_;
+  std::unique_ptr<Timer> upload_timer_;                 // Created by the first large upload.
+  MonotonicTime upload_time_ = MonotonicTime::min();    // The last progress of a slow upload.
+  MonotonicTime download_time_ = MonotonicTime::min();  // The end of the last frame that arrived slowly.
+  MonotonicTime frame_start_time_;
+  // The send time of the newest answered request. All replies that the server had sent when it got that have arrived.
+  MonotonicTime answered_time_ = MonotonicTime::min();
+  uint64_t ping_id_ = kNoCallId;  // Of the unanswered ping.
+  MonotonicTime ping_time_;
+  Duration round_trip_time_{};
+  MonotonicTime round_trip_expiry_ = MonotonicTime::min();
 
   // Requests are held here, not in the connection, until it is established, so that a timeout can withdraw them.
   std::vector<UnsentRequest> unsent_requests_;
@@ -91,7 +115,7 @@ class ClientChannel {
 
   uint64_t last_call_id_ = kNoCallId;
   CallMap calls_;
-  std::set<std::pair<MonotonicTime, uint64_t>> deadlines_;  // The deadline and id of each call.
+  std::set<std::pair<MonotonicTime, uint64_t>> deadlines_;  // The check time and id of each call.
   std::unique_ptr<Timer> deadline_timer_;
   MonotonicTime deadline_timer_expiry_ = MonotonicTime::max();
 

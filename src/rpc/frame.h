@@ -21,6 +21,9 @@ constexpr ClusterVersion kOldestFrameVersion = 6;
 // The call id of a one-way request, and of an error that concerns the whole connection.
 constexpr uint64_t kNoCallId = 0;
 
+// A request without a body, which a server answers at once, and so after the replies that it has already sent.
+constexpr MethodId kPingMethod = 280;
+
 enum class FrameType : uint8_t { kRequest = 1, kReply = 2, kError = 3 };
 
 struct FrameHeader {
@@ -77,6 +80,8 @@ class FrameDecoder {
   // nullopt. After an error the decoder must not be used again. The alert of a TLS server is kUnauthenticated,
   // and a version below kOldestFrameVersion kIncompatibleVersion. Frames of all later versions have the same layout.
   Result<std::optional<Frame>> decode_frame(std::string_view& input);
+
+  bool has_partial_frame() const { return header_size_bytes_ > 0; }
 
   // Returns the version for which decode_frame has refused a header, or else kBaseClusterVersion.
   ClusterVersion get_refused_version() const { return refused_version_; }

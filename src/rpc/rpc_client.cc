@@ -37,9 +37,14 @@ bool RpcClient::is_connected(const Address& address) const {
   return channel != channels_.end() && channel->second->is_connected();
 }
 
-UploadProgress RpcClient::get_upload_progress(const Address& address) const {
+Duration RpcClient::measure_transfer_duration(const Address& address, MonotonicTime send_time) {
   const auto channel = channels_.find(address);
-  return channel != channels_.end() ? channel->second->get_upload_progress() : UploadProgress();
+  return channel != channels_.end() ? channel->second->measure_transfer_duration(send_time) : 0ns;
+}
+
+Duration RpcClient::get_round_trip_time(const Address& address) {
+  const auto channel = channels_.find(address);
+  return channel != channels_.end() ? channel->second->get_round_trip_time() : 0ns;
 }
 
 rpc::ClientChannel& RpcClient::get_channel(const Address& address) {

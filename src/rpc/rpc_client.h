@@ -10,8 +10,8 @@
 
 #include "core/serialization.h"
 #include "rpc/message.h"
-#include "rpc/upload_progress.h"
 #include "runtime/runtime.h"
+#include "runtime/transfer_monitor.h"
 
 namespace storylog {
 namespace rpc {
@@ -30,12 +30,15 @@ struct Destination {
 
 // Sends requests over one connection per address, opened on demand. Requests on a connection arrive in order, at
 // most once; nothing is retried. Destruction is allowed inside a callback.
-class RpcClient {
+//
+// A call's timeout measures the server's silence. It excludes the upload of the request, the time for which the reply
+// may be waiting behind bytes that keep arriving, and the connection's round trip.
+class RpcClient final : public TransferMonitor {
  public:
   // For `has_priority`, see Connection::raise_priority.
   // With `idle_timeout`, a connection is closed once it has been unused for between one and two times that long.
   explicit RpcClient(Runtime& runtime, bool has_priority = false, std::optional<Duration> idle_timeout = std::nullopt);
-  ~RpcClient();
+  ~RpcClient() override;
 
   // Calls `callback(Result<Request::Reply>)` or `callback(Result<Request::Reply>, SharedBytes attachment)`.
   // Besides the handler's own errors, it reports:
@@ -76,8 +79,8 @@ class RpcClient {
   // Connects ahead of the first request, unless there is a connection. Counts as a use. A failure is not reported.
   void open_connection(const Address& address);
   bool is_connected(const Address& address) const;
-  // May cost a system call. Without a connection, both counts are zero.
-  UploadProgress get_upload_progress(const Address& address) const;
+  Duration measure_transfer_duration(const Address& address, MonotonicTime send_time) override;
+  Duration get_round_trip_time(const Address& address) override;
 
   // Nodes of a cluster other than `cluster` answer later requests with kUnavailable, except at the addresses that were
   // passed to exempt_addresses before the first request. A node always expects Runtime::get_cluster_id, at any address.

@@ -73,6 +73,7 @@ void ServerConnection::handle_request(rpc::Frame&& frame) {
     expectation_ = *request;
     return;
   }
+  if (frame.header.method == rpc::kPingMethod) return send_reply({.call_id = frame.header.call_id}, {}, {});
   ReplyChannel channel(weak_from_this(), frame.header.call_id, frame.header.version);
   if (auto matched = validate_expectation(expectation_, runtime_); !matched) return channel.send_error(matched.error());
   if (auto valid = check_request_version(frame.header.version); !valid) return channel.send_error(valid.error());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
 #include <string>
@@ -48,6 +49,9 @@ class Connection {
 
   // Returns the number of written bytes that the peer's host has not acknowledged yet. It may cost a system call.
   virtual size_t get_unacknowledged_bytes() const { return get_queued_bytes(); }
+
+  // Returns TCP's estimate, or zero before the connection is established. It may cost a system call.
+  virtual std::chrono::nanoseconds get_round_trip_time() const { return {}; }
 
   // A hint that lets TCP flow control slow the peer down. While reading is disabled, a bounded amount of data may still
   // arrive, and the peer's closure may go unnoticed. The simulator ignores it.

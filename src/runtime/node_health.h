@@ -39,6 +39,16 @@ class NodeHealth {
     return find_time(page_times_, node_name) > time;
   }
 
+  // A slow transfer is the fault of either the node's link or the client's. A hedge finds out which, but adds to the
+  // load in the second case. So one is allowed per kCallsPerTransferHedge answered calls, and two more if it was fast.
+  bool try_hedge_transfer() {
+    if (hedge_credit_ < kCallsPerTransferHedge) return false;
+    hedge_credit_ -= kCallsPerTransferHedge;
+    return true;
+  }
+  void record_answered_call() { hedge_credit_ += hedge_credit_ < kCallsPerTransferHedge ? 1 : 0; }
+  void record_fast_hedge() { hedge_credit_ = std::min(hedge_credit_ + 2 * kCallsPerTransferHedge, kMaxHedgeCredit); }
+
   // A lower rank is better: not suspect, then not suspect in `fallback`, then preferred, then suspected longest ago.
   auto get_rank(const std::string& node_name, MonotonicTime now, const NodeHealth* fallback = nullptr) const {
     const MonotonicTime suspect_until = std::max(find_time(suspect_until_, node_name), now);
@@ -52,6 +62,9 @@ class NodeHealth {
   }
 
  private:
+  static constexpr int kCallsPerTransferHedge = 8;
+  static constexpr int kMaxHedgeCredit = 4 * kCallsPerTransferHedge;
+
   using TimeMap = std::map<std::string, MonotonicTime>;
 
   static MonotonicTime find_time(const TimeMap& times, const std::string& node_name) {
@@ -62,6 +75,7 @@ class NodeHealth {
   std::string preferred_node_;
   TimeMap suspect_until_;
   TimeMap page_times_;
+  int hedge_credit_ = kCallsPerTransferHedge;
 };
 
 }  // namespace storylog

@@ -17,8 +17,12 @@ Duration RetryBackoff::compute_next_delay(Runtime& runtime, Duration min_delay, 
   return delay + Duration(runtime.generate_random() % static_cast<uint64_t>(delay.count() / 2));
 }
 
-RetriedCall::RetriedCall(Runtime& runtime, Handler& handler, NodeHealth* shared_health)
-    : runtime_(runtime), handler_(handler), shared_health_(shared_health), timer_(runtime.create_timer()) {}
+RetriedCall::RetriedCall(Runtime& runtime, Handler& handler, NodeHealth* shared_health, TransferMonitor* transfers)
+    : runtime_(runtime),
+      handler_(handler),
+      shared_health_(shared_health),
+      transfers_(transfers),
+      timer_(runtime.create_timer()) {}
 
 void RetriedCall::start_call(const RetryPolicy& policy) {
   STORYLOG_CHECK(policy.hedge_delay > 0ns && policy.max_base_delay >= 1ms);
@@ -30,7 +34,8 @@ void RetriedCall::start_call(const RetryPolicy& policy) {
   is_active_ = true;
   asks_all_nodes_ = false;
   retry_ = {};
-  min_hedge_time_ = now;
+  min_hedge_time_ = progress_time_ = now;
+  transfer_duration_ = {};
   deadline_ = now + policy.timeout;
   // The handler refreshes a stale node list at the report, so it must precede the deadline.
   next_delay_report_ = policy.delay_report_interval == RetryPolicy::kNever
@@ -52,6 +57,7 @@ void RetriedCall::cancel_call() {
 void RetriedCall::report_success(const std::string& node_name) {
   const NodeAttempts& winner = end_attempt(node_name);
   cancel_call();
+  if (shared_health_ != nullptr) shared_health_->record_answered_call();
   // After a stall the first reply says nothing about the other nodes, and preferring its sender would move all readers
   // to the leader.
   if (asks_all_nodes_) return;
@@ -59,6 +65,8 @@ void RetriedCall::report_success(const std::string& node_name) {
     if (attempts.pending_count == 0 || attempts.send_time >= winner.send_time) continue;
     STORYLOG_COVER("read.hedged_attempt_won");
     report_lag(attempts.node_name);
+    if (shared_health_ != nullptr && attempts.transfer_duration > 0ns && winner.transfer_duration == 0ns)
+      shared_health_->record_fast_hedge();
   }
   // Otherwise each late reply of the previously preferred node would undo a concurrent call's change.
   if (!winner.was_preferred) get_health().prefer_node(node_name);
@@ -79,6 +87,7 @@ void RetriedCall::report_progress(Duration hedge_delay) {
   };
   if (std::ranges::any_of(attempts_, is_first_attempt)) deadline_ = now + std::max(policy_.timeout, hedge_delay);
   min_hedge_time_ = now + hedge_delay;
+  progress_time_ = now;
 }
 
 void RetriedCall::report_lag(const std::string& node_name) {
@@ -90,6 +99,8 @@ void RetriedCall::report_lag(const std::string& node_name) {
 void RetriedCall::report_failure(const std::string& node_name, const Error& error, Duration min_delay) {
   NodeAttempts& attempts = end_attempt(node_name);
   last_failure_ = add_error_context(error, node_name);
+  // A node that fails in the middle of a long transfer must leave time for the others.
+  if (error.code == ErrorCode::kOutcomeUnknown && attempts.count == 1) deadline_ += measure_transfer(attempts);
   if (error.code == ErrorCode::kDataLoss && policy_.has_independent_copies) {
     STORYLOG_COVER("read.copy_damaged");
     attempts.has_lost_data = true;
@@ -126,8 +137,9 @@ void RetriedCall::continue_call() {
   const MonotonicTime now = runtime_.get_monotonic_time();
   std::vector<NodeEndpoint> nodes = handler_.list_nodes();
   std::erase_if(nodes, [&](const NodeEndpoint& node) { return get_attempts(node.name).has_lost_data; });
-  if (data_loss_ && (nodes.empty() || now >= deadline_)) return fail_call(Error(*data_loss_));
-  if (now >= deadline_) {
+  measure_transfers();
+  if (data_loss_ && (nodes.empty() || now >= get_deadline())) return fail_call(Error(*data_loss_));
+  if (now >= get_deadline()) {
     for (const NodeAttempts& attempts : attempts_) {
       if (attempts.pending_count == 0) continue;
       if (last_failure_.message == kNoNodes) last_failure_.message = "no reply from " + attempts.node_name;
@@ -136,8 +148,8 @@ void RetriedCall::continue_call() {
     return fail_call(make_error(ErrorCode::kUnavailable, "none of {} nodes answered within timeout={} ({})",
                                 nodes.size(), policy_.timeout, last_failure_.message));
   }
-  const bool is_report_due = now >= next_delay_report_;
-  if (is_report_due) next_delay_report_ = now + policy_.delay_report_interval;
+  const bool is_report_due = now - transfer_duration_ >= next_delay_report_;
+  if (is_report_due) next_delay_report_ = now - transfer_duration_ + policy_.delay_report_interval;
   send_attempts(std::move(nodes), now);
   if (is_report_due) handler_.handle_call_delay();
 }
@@ -151,25 +163,68 @@ void RetriedCall::send_attempts(std::vector<NodeEndpoint> nodes, MonotonicTime n
     if (retry_time > now) wake_time = std::min(wake_time, retry_time);
     return retry_time > now || (attempts.pending_count > 0 && !policy_.repeats_pending_attempts);
   });
-  if (!nodes.empty() && (pending_count_ == 0 || (!is_queued_at_busy_node(now) && handler_.admit_hedge()))) {
-    const auto get_rank = [&](const NodeEndpoint& node) {
-      return std::pair(get_attempts(node.name).count, get_health().get_rank(node.name, now, shared_health_));
-    };
-    const auto best_node = std::ranges::min_element(nodes, {}, get_rank);
+  const auto get_rank = [&](const NodeEndpoint& node) {
+    return std::pair(get_attempts(node.name).count, get_health().get_rank(node.name, now, shared_health_));
+  };
+  const auto best_node = std::ranges::min_element(nodes, {}, get_rank);
+  if (!nodes.empty() && (pending_count_ == 0 || try_admit_hedge(*best_node, now, wake_time))) {
     is_sending_ = true;
     for (const NodeEndpoint& node : asks_all_nodes_ ? std::span(nodes) : std::span(best_node, 1)) {
       NodeAttempts& attempts = get_attempts(node.name);
       ++attempts.count;
       ++attempts.pending_count;
       ++pending_count_;
+      attempts.address = node.address;
       attempts.send_time = now;
+      attempts.transfer_duration = {};
       attempts.was_preferred = node.name == get_health().get_preferred_node();
       handler_.send_attempt(node);
     }
     is_sending_ = false;
     wake_time = now + policy_.hedge_delay * (policy_.repeats_pending_attempts ? pending_count_ : 1);
   }
-  timer_->start(std::min({wake_time, next_delay_report_, deadline_}) - now, [this] { continue_call(); });
+  wake_time = std::min(wake_time, std::min(next_delay_report_, deadline_) + transfer_duration_);
+  timer_->start(wake_time - now, [this] { continue_call(); });
+}
+
+Duration RetriedCall::measure_transfer(const NodeAttempts& attempts) {
+  if (transfers_ == nullptr) return {};
+  return transfers_->measure_transfer_duration(attempts.address, std::max(attempts.send_time, progress_time_));
+}
+
+// Later attempts do not count. Otherwise a request that always fails after some progress would never time out.
+void RetriedCall::measure_transfers() {
+  transfer_duration_ = {};
+  for (NodeAttempts& attempts : attempts_) {
+    if (attempts.pending_count == 0) continue;
+    attempts.transfer_duration = measure_transfer(attempts);
+    if (attempts.send_time < deadline_) transfer_duration_ = std::max(transfer_duration_, attempts.transfer_duration);
+  }
+}
+
+// If it refuses, it may lower `wake_time`.
+bool RetriedCall::try_admit_hedge(const NodeEndpoint& node, MonotonicTime now, MonotonicTime& wake_time) {
+  if (is_queued_at_busy_node(now)) return false;
+  bool is_transferring = false;
+  for (const NodeAttempts& attempts : attempts_) {
+    if (attempts.pending_count == 0 || transfers_ == nullptr) continue;
+    // A nearer node is asked as early as on a short link.
+    const Duration round_trip_time =
+        std::min(transfers_->get_round_trip_time(attempts.address), transfers_->get_round_trip_time(node.address));
+    const MonotonicTime hedge_time = attempts.send_time + policy_.hedge_delay + round_trip_time;
+    if (round_trip_time > 0ns && now < hedge_time) {
+      wake_time = std::min(wake_time, hedge_time);
+      return false;
+    }
+    const MonotonicTime silence_start = std::max(attempts.send_time, progress_time_) + attempts.transfer_duration;
+    is_transferring |= attempts.transfer_duration > 0ns && now < silence_start + policy_.hedge_delay + round_trip_time;
+  }
+  if (is_transferring && (shared_health_ == nullptr || !shared_health_->try_hedge_transfer())) {
+    STORYLOG_COVER("rpc.transfer_not_hedged");
+    wake_time = std::min(wake_time, now + policy_.hedge_delay / 2);
+    return false;
+  }
+  return handler_.admit_hedge();
 }
 
 // Hedging each request in a busy node's queue would multiply the overload.

@@ -7,6 +7,7 @@
 
 #include "runtime/callback_scope.h"
 #include "runtime/node_health.h"
+#include "runtime/transfer_monitor.h"
 
 namespace storylog {
 
@@ -50,6 +51,7 @@ struct RetryPolicy {
 //   working one.
 // - A failed node is asked again only after a backoff, and a node has one pending attempt unless the policy allows
 //   more, so retries cannot multiply an overload.
+// - The time that an attempt spends in a slow transfer postpones the deadline, the delay reports and most hedges.
 // - A call ends once, at the latest at its deadline. Nothing is sent after that, and get_scope() discards late replies.
 class RetriedCall {
  public:
@@ -70,13 +72,14 @@ class RetriedCall {
   };
 
   // `shared_health` may be null. Otherwise it carries suspicions between calls, and for equivalent nodes the
-  // preference.
-  RetriedCall(Runtime& runtime, Handler& handler, NodeHealth* shared_health);
+  // preference. Without `transfers`, an attempt is silent until it ends.
+  RetriedCall(Runtime& runtime, Handler& handler, NodeHealth* shared_health, TransferMonitor* transfers = nullptr);
 
   // Replaces the active call, if any.
   void start_call(const RetryPolicy& policy);
   void cancel_call();
   bool is_active() const { return is_active_; }
+  MonotonicTime get_deadline() const { return deadline_ + transfer_duration_; }
   const CallbackScope& get_scope() const { return scope_; }
   // Makes the next call follow the order of list_nodes again. Requires has_independent_copies.
   void forget_preferred_node() { own_health_.prefer_node({}); }
@@ -102,11 +105,13 @@ class RetriedCall {
 
   struct NodeAttempts {
     std::string node_name;
+    Address address;
     uint32_t count = 0;
     uint32_t pending_count = 0;
     bool was_preferred = false;
     bool has_lost_data = false;
     MonotonicTime send_time;
+    Duration transfer_duration{};  // Of the last attempt, as last measured.
     Retry retry;
   };
 
@@ -115,12 +120,16 @@ class RetriedCall {
   NodeAttempts& end_attempt(const std::string& node_name);
   void continue_call();
   void send_attempts(std::vector<NodeEndpoint> nodes, MonotonicTime now);
+  Duration measure_transfer(const NodeAttempts& attempts);
+  void measure_transfers();
+  bool try_admit_hedge(const NodeEndpoint& node, MonotonicTime now, MonotonicTime& wake_time);
   bool is_queued_at_busy_node(MonotonicTime now) const;
   void fail_call(const Error& error);
 
   Runtime& runtime_;
   Handler& handler_;
   NodeHealth* shared_health_;
+  TransferMonitor* transfers_;
   // Under overload each node lags for some of its copies, so `shared_health_` alone would suspect all of them equally.
   NodeHealth own_health_;
   std::unique_ptr<Timer> timer_;
@@ -134,6 +143,8 @@ class RetriedCall {
   MonotonicTime deadline_;
   MonotonicTime next_delay_report_;
   MonotonicTime min_hedge_time_;
+  MonotonicTime progress_time_;   // Of the last report_progress, or else the start of the call.
+  Duration transfer_duration_{};  // The longest of a pending attempt that started before `deadline_`.
   Error last_failure_;
   std::optional<Error> data_loss_;
   CallbackScope scope_;

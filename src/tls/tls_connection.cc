@@ -65,6 +65,10 @@ size_t TlsConnection::get_unacknowledged_bytes() const {
   return transport_ ? early_writes_.size() + transport_->get_unacknowledged_bytes() : 0;
 }
 
+std::chrono::nanoseconds TlsConnection::get_round_trip_time() const {
+  return transport_ ? transport_->get_round_trip_time() : std::chrono::nanoseconds();
+}
+
 void TlsConnection::set_reset_on_close(bool is_enabled) {
   if (transport_) transport_->set_reset_on_close(is_enabled);
 }

@@ -30,6 +30,7 @@ class TlsConnection final : public Connection {
   size_t get_queued_bytes() const override;
   void set_reading_enabled(bool is_enabled) override;
   size_t get_unacknowledged_bytes() const override;
+  std::chrono::nanoseconds get_round_trip_time() const override;
   void set_reset_on_close(bool is_enabled) override;
   void raise_priority() override;
   std::string describe_connect_delay() const override { return transport_ ? transport_->describe_connect_delay() : ""; }

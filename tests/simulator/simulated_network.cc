@@ -109,6 +109,29 @@ Duration SimulatedNetwork::enqueue_packet(const std::string& source, const std::
   return link.idle_time - now + link.faults.delay + links_[target].faults.delay + links_[target].faults.receive_delay;
 }
 
+bool SimulatedNetwork::is_rate_limited(const std::string& source, const std::string& target) const {
+  return !links_.empty() && source != target &&
+         (get_link_faults(source).bytes_per_second > 0 || get_link_faults(target).bytes_per_second > 0);
+}
+
+Duration SimulatedNetwork::transmit_segment(const std::string& source, const std::string& target, size_t size_bytes) {
+  const Timestamp now = scheduler_.get_time();
+  const auto occupy_link = [&](Timestamp& idle_time, uint64_t rate) {
+    idle_time = std::max(idle_time, now) + Duration(rate > 0 ? size_bytes * std::nano::den / rate : 0);
+    return idle_time - now;
+  };
+  Link& uplink = links_[source];
+  Link& downlink = links_[target];
+  return std::max(occupy_link(uplink.uplink_idle_time, uplink.faults.bytes_per_second),
+                  occupy_link(downlink.downlink_idle_time, downlink.faults.bytes_per_second));
+}
+
+Duration SimulatedNetwork::get_round_trip_time(const std::string& source, const std::string& target) const {
+  if (source == target) return {};
+  const auto get_delay = [](const LinkFaults& faults) { return 2 * faults.delay + faults.receive_delay; };
+  return get_delay(get_link_faults(source)) + get_delay(get_link_faults(target));
+}
+
 const LinkFaults& SimulatedNetwork::get_link_faults(const std::string& machine) const {
   static constexpr LinkFaults kNoFaults;
   const auto link = links_.find(machine);

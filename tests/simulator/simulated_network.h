@@ -32,6 +32,8 @@ struct LinkFaults {
   double incoming_loss_probability = 0;
   bool drops_connection_attempts = false;  // Towards the machine. Established connections continue.
   size_t max_write_bytes = SIZE_MAX;       // Each way. A larger write blocks its connection, as a wrong MTU does.
+  // Each way; zero is unlimited. As with TCP, the connections get equal shares, and a write arrives in many parts.
+  uint64_t bytes_per_second = 0;
 };
 
 // The network between all machines. An address is "MACHINE_NAME:PORT"; listen ignores the host that it is given.
@@ -89,6 +91,11 @@ class SimulatedNetwork {
   // Returns the time that LinkFaults add to a packet.
   Duration enqueue_packet(const std::string& source, const std::string& target, size_t size_bytes);
 
+  bool is_rate_limited(const std::string& source, const std::string& target) const;
+  // Returns the time until a segment has passed both machines' LinkFaults::bytes_per_second.
+  Duration transmit_segment(const std::string& source, const std::string& target, size_t size_bytes);
+  Duration get_round_trip_time(const std::string& source, const std::string& target) const;
+
   const LinkFaults& get_link_faults(const std::string& machine) const;
   // Returns how long retransmissions delay a packet towards a listening port of `machine`.
   Duration draw_loss_delay(const std::string& machine, Duration first_timeout);
@@ -96,6 +103,8 @@ class SimulatedNetwork {
   struct Link {
     LinkFaults faults;
     Timestamp idle_time;  // When the send queue is empty.
+    Timestamp uplink_idle_time;
+    Timestamp downlink_idle_time;
   };
 
   struct Binding {

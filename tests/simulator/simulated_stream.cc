@@ -8,6 +8,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kSocketBufferBytes = 256 * kKiB;
+constexpr size_t kSegmentBytes = 4 * kKiB;
 constexpr DurationRange kRetransmissionDelay = {5ms, 50ms};
 // Linux's first retransmission timeouts.
 constexpr Duration kHandshakeTimeout = 1s;
@@ -34,6 +35,13 @@ class SimulatedStream::Handle final : public Connection {
     return undelivered_bytes - std::min(undelivered_bytes, stream_->is_established_ ? kSocketBufferBytes : 0);
   }
 
+  size_t get_unacknowledged_bytes() const override { return stream_->get_peer(socket_).incoming_bytes; }
+
+  Duration get_round_trip_time() const override {
+    if (!stream_->is_established_) return {};
+    return stream_->network_.get_round_trip_time(stream_->client_.machine, stream_->server_.machine);
+  }
+
  private:
   std::shared_ptr<SimulatedStream> stream_;
   Socket& socket_;
@@ -57,8 +65,9 @@ void SimulatedStream::reset() {
   is_reset_ = true;
   for (Socket* socket : {&client_, &server_}) {
     socket->incoming_packets.clear();
+    socket->untransmitted_packets.clear();
     socket->incoming_bytes = 0;
-    send_packet(*socket, PacketType::kClose);
+    propagate_packet(*socket, {PacketType::kClose});
   }
 }
 
@@ -113,10 +122,31 @@ void SimulatedStream::close_socket(Socket& socket, bool notify_peer) {
 
 void SimulatedStream::send_packet(Socket& target, PacketType type, std::string bytes) {
   target.incoming_bytes += bytes.size();
+  const bool is_idle = target.untransmitted_packets.empty();
+  if (is_idle && (bytes.empty() || !network_.is_rate_limited(get_peer(target).machine, target.machine)))
+    return propagate_packet(target, {type, {}, std::move(bytes)});
+  for (size_t offset = 0; offset == 0 || offset < bytes.size(); offset += kSegmentBytes)
+    target.untransmitted_packets.push_back({type, {}, bytes.substr(offset, kSegmentBytes)});
+  if (is_idle) transmit_next_packet(target);
+}
+
+void SimulatedStream::transmit_next_packet(Socket& target) {
+  const Duration delay = network_.transmit_segment(get_peer(target).machine, target.machine,
+                                                   target.untransmitted_packets.front().bytes.size());
+  scheduler_.schedule_task(delay, [this, self = shared_from_this(), &target] {
+    if (is_reset_) return;
+    propagate_packet(target, std::move(target.untransmitted_packets.front()));
+    target.untransmitted_packets.pop_front();
+    if (!target.untransmitted_packets.empty() && !target.is_closed) transmit_next_packet(target);
+  });
+}
+
+void SimulatedStream::propagate_packet(Socket& target, Packet packet) {
   Duration latency =
-      network_.draw_latency() + network_.enqueue_packet(get_peer(target).machine, target.machine, bytes.size());
+      network_.draw_latency() + network_.enqueue_packet(get_peer(target).machine, target.machine, packet.bytes.size());
   if (&target == &server_) latency += network_.draw_loss_delay(target.machine, kDataTimeout);
-  target.incoming_packets.push_back({type, scheduler_.get_time() + latency, std::move(bytes)});
+  packet.arrival_time = scheduler_.get_time() + latency;
+  target.incoming_packets.push_back(std::move(packet));
   schedule_delivery(target);
 }
 

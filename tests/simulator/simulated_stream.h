@@ -42,7 +42,8 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
     const SimulatedLoop* loop = nullptr;  // Null on the server until the handshake finds a listener.
     std::shared_ptr<Connection::Handlers> handlers;
     std::deque<Packet> incoming_packets;
-    size_t incoming_bytes = 0;
+    std::deque<Packet> untransmitted_packets;  // They wait for a slow link, which has the first.
+    size_t incoming_bytes = 0;                 // Of both queues.
     bool is_closed = false;
     bool is_delivery_scheduled = false;
   };
@@ -53,6 +54,8 @@ class SimulatedStream : public std::enable_shared_from_this<SimulatedStream> {
   void write_bytes(Socket& source, std::string bytes);
   void close_socket(Socket& socket, bool notify_peer);
   void send_packet(Socket& target, PacketType type, std::string bytes = {});
+  void transmit_next_packet(Socket& target);
+  void propagate_packet(Socket& target, Packet packet);
   bool has_deliverable_packet(const Socket& target) const;
   void schedule_delivery(Socket& target, Duration min_delay = {}, const SimulatedLoop* loop = nullptr);
   void deliver_packet(Socket& target);

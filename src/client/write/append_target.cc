@@ -67,12 +67,9 @@ void AppendTarget::report_connection_failure() {
 void AppendTarget::report_stall(Duration silence) {
   if (silence < get_max_expected_latency()) return;
   watch_route();
-  const UploadProgress progress = session_.get_rpc_client().get_upload_progress(keeper_.address);
-  probe_keeper(keeper_.address, stall_scope_.bind([this, progress](bool is_reachable) {
+  probe_keeper(keeper_.address, stall_scope_.bind([this](bool is_reachable) {
     if (is_reachable) return;
     record_latency(kProbeTimeout + get_max_expected_latency());
-    // The probe waits behind the requests on its connection.
-    if (session_.get_rpc_client().get_upload_progress(keeper_.address).has_advanced_since(progress)) return;
     report_connection_failure();
     on_obsolete_();
   }));

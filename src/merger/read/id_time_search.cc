@@ -18,7 +18,7 @@ class HolderCall final : private RetriedCall::Handler {
       : tiers_(tiers),
         request_{std::move(search)},
         callback_(std::move(callback)),
-        call_(tiers.runtime, *this, &tiers.session.get_node_health()) {
+        call_(tiers.runtime, *this, &tiers.session.get_node_health(), &tiers.get_rpc_client()) {
     call_.start_call({.timeout = kIdRequestTimeout, .hedge_delay = kHedgeDelay, .has_independent_copies = true});
   }
 

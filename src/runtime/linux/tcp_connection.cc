@@ -1,12 +1,20 @@
 #include "runtime/linux/tcp_connection.h"
 
 #include <linux/sockios.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <tuple>
 
 namespace storylog::io {
+namespace {
+
+constexpr Duration kDelayedAckTimeout = 40ms;
+
+}  // namespace
 
 TcpConnection::TcpConnection(EventLoop& loop, std::span<char> receive_buffer)
     : event_handler_([this](uint32_t events) { handle_events(events); }), loop_(loop), receive_buffer_(receive_buffer) {
@@ -78,7 +86,6 @@ void TcpConnection::flush_queue() {
   }
   if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
   // After this long without data to carry an ACK, Linux stops delaying ACKs, which costs a packet per exchange.
-  constexpr Duration kDelayedAckTimeout = 40ms;
   if (loop_.get_poll_time() - last_receive_time_ >= kDelayedAckTimeout) enable_delayed_acks(socket_);
   set_connected_state(send_queue_.get_size_bytes() == 0 ? State::kWritable : State::kSendBufferFull);
 }
@@ -96,6 +103,15 @@ size_t TcpConnection::get_unacknowledged_bytes() const {
   int socket_bytes = 0;
   if (socket_) ::ioctl(socket_.get(), SIOCOUTQ, &socket_bytes);
   return get_queued_bytes() + socket_bytes;
+}
+
+// The minimum follows a change of the path only after minutes, and the average includes delayed ACKs.
+Duration TcpConnection::get_round_trip_time() const {
+  tcp_info info{};
+  socklen_t size_bytes = sizeof info;
+  if (!socket_ || ::getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size_bytes) != 0) return {};
+  const Duration average = std::chrono::microseconds(info.tcpi_rtt);
+  return std::clamp<Duration>(std::chrono::microseconds(info.tcpi_min_rtt), average - kDelayedAckTimeout, average);
 }
 
 void TcpConnection::set_reset_on_close(bool is_enabled) {

@@ -25,6 +25,7 @@ class TcpConnection final : public Connection {
   size_t get_queued_bytes() const override { return send_queue_.get_size_bytes(); }
   void set_reading_enabled(bool is_enabled) override;
   size_t get_unacknowledged_bytes() const override;
+  Duration get_round_trip_time() const override;
   void set_reset_on_close(bool is_enabled) override;
   void raise_priority() override;
   std::string describe_connect_delay() const override { return connector_ ? connector_->describe_delay() : ""; }

@@ -14,7 +14,8 @@ class HedgedCall : public RetriedCall {
   static constexpr Duration kAttemptTimeout = 5s;
 
   HedgedCall(Session& session, Handler& handler)
-      : RetriedCall(session.get_runtime(), handler, &session.get_node_health()), session_(session) {}
+      : RetriedCall(session.get_runtime(), handler, &session.get_node_health(), &session.get_rpc_client()),
+        session_(session) {}
 
   void start_call(Duration hedge_delay, Duration timeout, Duration delay_report_interval = 1s) {
     RetriedCall::start_call({.timeout = timeout,
