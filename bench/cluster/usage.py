@@ -47,6 +47,24 @@ def find_interface(peer: str) -> str:
     raise SystemExit(f"no network interface has the source address for {peer=}")
 
 
+def read_runnable_seconds(pid: int) -> float:
+    """Returns how long the threads of a process have waited for a core."""
+    nanoseconds = 0
+    for path in Path(f"/proc/{pid}/task").glob("*/schedstat"):
+        with contextlib.suppress(OSError):  # The thread has just ended.
+            nanoseconds += int(path.read_text().split()[1])
+    return nanoseconds / 1e9
+
+
+def read_disk_busy_seconds(directory: Path) -> float:
+    """Returns how long the block device of `directory` has had a request in progress, or 0 if it has no device."""
+    device = directory.stat().st_dev
+    for fields in map(str.split, Path("/proc/diskstats").read_text().splitlines()):
+        if os.makedev(int(fields[0]), int(fields[1])) == device:
+            return int(fields[12]) / 1000
+    return 0
+
+
 def count_tcp_connections() -> int:
     names, values = (
         line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:")
@@ -72,10 +90,14 @@ class UsageSampler:
     def read_resources(self, pid: int) -> Sample:
         """Counters are cumulative, and are named after their rate. Network figures cover the whole host."""
         process_fields = read_first_line(f"/proc/{pid}/stat")
-        user, nice, system, _, _, interrupt, soft_interrupt, steal = map(int, read_first_line("/proc/stat")[1:9])
+        user, nice, system, _, io_wait, interrupt, soft_interrupt, steal = map(int, read_first_line("/proc/stat")[1:9])
         counters = {
             "machine_cores": (user + nice + system + interrupt + soft_interrupt) / TICKS_PER_SECOND,
             "process_cores": (int(process_fields[13]) + int(process_fields[14])) / TICKS_PER_SECOND,
+            "process_user_cores": int(process_fields[13]) / TICKS_PER_SECOND,
+            "runnable_cores": read_runnable_seconds(pid),
+            "io_wait_cores": io_wait / TICKS_PER_SECOND,
+            "disk_busy": read_disk_busy_seconds(self.host.data_directory),
             "stolen_cores": steal / TICKS_PER_SECOND,
             "sent_packets/s": self.read_network_counter("tx_packets"),
             "received_packets/s": self.read_network_counter("rx_packets"),
