@@ -47,7 +47,9 @@ def main() -> int:
     else:
         records = [json.loads(line) for line in merge.stdout.splitlines()]
         samples = (read_samples(list_paths(suffix)) for suffix in ("usage.gz", "metrics.gz", "shards.gz"))
-        RunReport(records, *samples).print_tables()
+        client_outputs = (merge_results([path]).stdout for path in list_paths("result.xz"))
+        client_records = [json.loads(line) for output in client_outputs for line in output.splitlines()]
+        RunReport(records, *samples).print_tables(client_records)
     sys.stdout.flush()
     history_paths = list_paths("history")
     check_status = subprocess.call(["storylog_check", *history_paths]) if history_paths else 0

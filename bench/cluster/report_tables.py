@@ -8,6 +8,7 @@ from typing import Any
 from host import NODE_ROLES, ROLES, SERVER_ROLES
 from samples import Sample
 from server_figures import Figures, summarize_metrics, summarize_usage
+from time_tables import CLIENT_STAGES, KEEPER_STAGES, compare_keeper_groups, list_stage_latencies, split_machine_time
 
 LISTED_HOST_COUNT = 5
 LISTED_WARNING_COUNT = 15
@@ -77,7 +78,8 @@ class RunReport:
             for name in ("handoffs", "epochs"):
                 self.log_counts[name, sample["second"] - 1] += sample[name]
 
-    def print_tables(self) -> None:
+    def print_tables(self, client_records: list[Sample]) -> None:
+        """`client_records` is the output of `storylog bench merge` for each load process by itself."""
         print("## Whole run and verification, times in ms")
         for record in map(convert_to_milliseconds, self.verdicts):
             print(*(f"{name}={format_value(value)}" for name, value in record.items()))
@@ -86,6 +88,7 @@ class RunReport:
             map(self.summarize_phase, self.phases),
             is_transposed=True,
         )
+        self.print_time_tables(client_records)
         print_table("Processes that paused or ended", self.list_faults())
         print_table("Roles, median/maximum over their hosts", self.list_role_usage())
         print_table("Most frequent warnings", self.list_warnings())
@@ -99,6 +102,29 @@ class RunReport:
                 for phase, seconds in self.phases.items()
             )
             print_table(f"Metrics of {role}s, median/maximum", columns, is_transposed=True)
+
+    def print_time_tables(self, client_records: list[Sample]) -> None:
+        stage_rows: list[Sample] = []
+        group_rows: list[Sample] = []
+        role_rows: list[Sample] = []
+        for phase, seconds in self.phases.items():
+            metrics = summarize_metrics(self.metrics, "keeper", seconds)
+            usage_by_role = {role: summarize_usage(self.usage, role, seconds) for role in ROLES}
+            client_figures = [record for record in client_records if record.get("phase") == phase]
+            stages = [
+                *list_stage_latencies(KEEPER_STAGES, list(metrics.values()), "ms"),
+                *list_stage_latencies(CLIENT_STAGES, client_figures, "us"),
+            ]
+            stage_rows += ({"phase": phase} | row for row in stages)
+            group_rows += ({"phase": phase} | row for row in compare_keeper_groups(usage_by_role["keeper"], metrics))
+            role_rows += (
+                {"phase": phase, "role": role} | split_machine_time(list(usage.values()))
+                for role, usage in usage_by_role.items()
+                if usage
+            )
+        print_table("Stages of an append over the hosts, in ms", stage_rows)
+        print_table("Mean cores of the fastest and the slowest leaders", group_rows)
+        print_table("Mean cores of each role", role_rows)
 
     def summarize_phase(self, phase: str) -> Sample:
         seconds = self.phases[phase]

@@ -62,5 +62,8 @@ def test_reports_the_phases_of_a_campaign_start(tmp_path):
     assert int(phases["new_epochs"][-1]) > 0
     assert int(phases["max_hot_shards"][-1]) > 0
     assert "paused for" in tables["Processes"][1]
+    stages = [row.split() for row in tables["Stages"] if row.startswith("campaign/steady final")]
+    assert len(stages) == 2
+    assert all(0 < float(half) <= float(most) <= float(last) for *_, half, most, last in stages)
     assert "violation_count=0" in report
     assert "keeper_wal_bytes" in report
