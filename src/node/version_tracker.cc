@@ -23,6 +23,12 @@ VersionTracker::VersionTracker(Runtime& runtime, RpcServer& server, GuardedStore
       cluster_(std::move(cluster)) {
   apply_version();
   server.register_handler<GetVersionsRequest>(std::bind_front(&VersionTracker::report_versions, this));
+#ifdef STORYLOG_NEXT_RELEASE
+  server.register_handler<NextReleaseRequest>([](NextReleaseRequest, const Responder<EmptyReply>& responder) {
+    STORYLOG_LOG(kInfo, "received the next release's method");
+    responder.send_reply({});
+  });
+#endif
 }
 
 bool VersionTracker::adopt_cluster_value(const std::string& value) {
@@ -50,7 +56,11 @@ void VersionTracker::apply_version() {
 
 void VersionTracker::report_versions(const GetVersionsRequest& request, const Responder<GetVersionsReply>& responder) {
   const auto send_reply = [this, responder] {
-    responder.send_reply({node_name_, STORYLOG_VERSION, cluster_.version, server_.count_client_connections()});
+    GetVersionsReply reply{node_name_, STORYLOG_VERSION, cluster_.version, server_.count_client_connections()};
+#ifdef STORYLOG_NEXT_RELEASE
+    if (responder.get_permitted_version() > kBaseClusterVersion) reply.next_release_field = true;
+#endif
+    responder.send_reply(std::move(reply));
   };
   if (request.cluster_version <= cluster_.version || store_ == nullptr) return send_reply();
   // The guard of this read adopts the new record.

@@ -8,6 +8,7 @@
 #include "core/hash.h"
 #include "core/logging.h"
 #include "core/names.h"
+#include "core/stored_format.h"
 #include "core/text_values.h"
 #include "json/base64.h"
 #include "json/claim_json.h"
@@ -18,7 +19,7 @@ namespace storylog {
 namespace {
 
 constexpr std::string_view kPayloadPrefix = R"({"owner":)";
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = StoredFormat{.name = "claim event", .base_version = 2}.get_ungated_version();
 // In the order of ClaimEventType.
 constexpr std::array<std::string_view, 7> kActionNames = {"take",   "pending-take",     "renew",     "release",
                                                           "finish", "finish-reference", "checkpoint"};

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "core/fields.h"
@@ -31,7 +32,14 @@ struct GetVersionsReply {
   ClusterVersion cluster_version = 0;
   std::map<ClusterVersion, uint64_t> client_connection_counts;
 
+#ifdef STORYLOG_NEXT_RELEASE
+  std::optional<bool> next_release_field;
+
+  STORYLOG_FIELDS((1, node_name), (2, release), (3, cluster_version), (4, client_connection_counts),
+                  (195, next_release_field, kBaseClusterVersion + 1))
+#else
   STORYLOG_FIELDS((1, node_name), (2, release), (3, cluster_version), (4, client_connection_counts))
+#endif
 };
 
 // From a coordinator to a node of any role.
@@ -42,6 +50,13 @@ struct GetVersionsRequest {
   ClusterVersion cluster_version = 0;  // A node that has a lower one reads the ClusterRecord before it replies.
 
   STORYLOG_FIELDS((1, cluster_version))
+};
+
+// Only the stand-in for the next release sends and serves it.
+struct NextReleaseRequest {
+  static constexpr MethodId kMethod = 301;
+  static constexpr ClusterVersion kGate = kBaseClusterVersion + 1;
+  using Reply = EmptyReply;
 };
 
 // To a coordinator.

@@ -11,6 +11,7 @@ from support.waiting import wait_until
 
 BUSIEST_STORY = "fault/shared-0"
 RECORDER_COUNT = 2
+TYPES_WITH_LONG_TIMEOUT = ("append.generated_id.", "append.chosen_id.", "append.stored_retry.")
 
 
 def run_checker(*arguments):

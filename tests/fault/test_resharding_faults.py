@@ -3,9 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from fault.recorded_load import BUSIEST_STORY
-
-TYPES_WITH_LONG_TIMEOUT = ("append.generated_id.", "append.chosen_id.", "append.stored_retry.")
+from fault.recorded_load import BUSIEST_STORY, TYPES_WITH_LONG_TIMEOUT
 
 
 def reshard_story(cluster, story, shard_count):

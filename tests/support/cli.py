@@ -29,10 +29,12 @@ class CommandResult:
         return record
 
 
-def run_storylog(*arguments, expected_status=0, stdin=b"", environment=None, timeout_seconds=180, group=None):
+def run_storylog(
+    *arguments, expected_status=0, stdin=b"", environment=None, timeout_seconds=180, group=None, binary=None
+):
     """Runs one command with `environment` added, and checks its exit status unless `expected_status` is None."""
     process = subprocess.run(
-        [STORYLOG_BINARY, *map(str, arguments)],
+        [binary or STORYLOG_BINARY, *map(str, arguments)],
         input=stdin,
         capture_output=True,
         env={**os.environ, **(environment or {})},

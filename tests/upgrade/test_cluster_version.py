@@ -1,18 +1,12 @@
-"""The next release is a build that also supports cluster version 7."""
-
-import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 import storylog
-from support import cli
+from support.backups import BackupLocation
+from support.cli import run_storylog
 from support.http_client import HttpClient
+from support.releases import CURRENT_BINARY, NEXT_BINARY
 from support.waiting import wait_until
-
-CURRENT_BINARY = cli.STORYLOG_BINARY
-NEXT_BINARY = cli.BUILD_DIRECTORY / "test_bin/storylog_next_release"
 
 
 def read_status(cluster):
@@ -29,16 +23,8 @@ def list_node_names(cluster):
     return sorted(node["name"] for node in cluster.list_nodes() if node["role"] != "etcd")
 
 
-@pytest.fixture
-def restart_node(monkeypatch):
-    def restart_with_binary(cluster, name, binary, **options):
-        if cluster.get_node(name)["pid"]:
-            cluster.kill_node(name, signal.SIGTERM)
-        with monkeypatch.context() as patch:
-            patch.setattr(cli, "STORYLOG_BINARY", binary)
-            return cluster.run_local_command("restart", name, **options)
-
-    return restart_with_binary
+def restart_node(cluster, name, binary, **options):
+    return cluster.run_local_command("restart", name, binary=binary, **options)
 
 
 def test_every_interface_lists_the_versions_of_nodes_and_clients(shared_cluster):
@@ -60,7 +46,7 @@ def test_every_interface_lists_the_versions_of_nodes_and_clients(shared_cluster)
         assert admin.finalize_upgrade().cluster_version == 6
 
 
-def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster, restart_node):
+def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster):
     first_name, *other_names = list_node_names(cluster)
     for name in other_names:
         restart_node(cluster, name, NEXT_BINARY)
@@ -99,3 +85,27 @@ def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster, restart_node):
     assert "this release is too old for cluster_version=7" in cluster.read_log("keeper-0")
     restart_node(cluster, "keeper-0", NEXT_BINARY)
     cluster.run_client_command("status", "--wait=2m")
+
+
+def test_offline_commands_say_that_a_finalized_archive_needs_the_next_release(start_cluster, tmp_path):
+    cluster = start_cluster(settings={"tiers.merge_after": "200ms", "tiers.archive_after": "1s"})
+    for name in list_node_names(cluster):
+        restart_node(cluster, name, NEXT_BINARY)
+    cluster.run_client_command("upgrade", "finalize", "--timeout=2m")
+    [event] = cluster.append_events("lab/story", [{"payload": "payload"}], "--timeout=2m")
+    archive = f"--set=archive.directory={cluster.directory / 'archive'}"
+    replay = ["archive", "replay", "lab/story", archive]
+    wait_until(
+        lambda: event["timestamp"].encode() in run_storylog(*replay, binary=NEXT_BINARY, expected_status=None).stdout
+    )
+    location = BackupLocation.in_directory(tmp_path, cluster.directory / "archive")
+    name = location.run_command("create", binary=NEXT_BINARY).record["name"]
+    results = [
+        run_storylog(*replay, expected_status=1),
+        run_storylog("archive", "verify", archive, expected_status=1),
+        location.run_command("create", expected_status=1),
+        location.run_command("verify", name, expected_status=1),
+    ]
+    for result in results:
+        assert result.records[-1]["error"] == "INCOMPATIBLE_VERSION", result
+        assert "needs a newer release" in result.records[-1]["message"]

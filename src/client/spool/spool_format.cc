@@ -7,6 +7,7 @@
 #include "core/format.h"
 #include "core/hash.h"
 #include "core/names.h"
+#include "core/stored_format.h"
 #include "json/base64.h"
 #include "json/json_forms.h"
 
@@ -14,7 +15,8 @@ namespace storylog::client {
 namespace {
 
 constexpr std::string_view kHeaderMagic = "SLSPOOL";
-constexpr uint8_t kFormatVersion = 3;
+constexpr StoredFormat kFormat{.name = "the spool", .base_version = 3};
+constexpr uint8_t kFormatVersion = kFormat.get_ungated_version();
 constexpr std::array<uint8_t, 3> kReadableVersions = {1, 2, kFormatVersion};
 constexpr size_t kHeaderChecksumOffset = 8;
 constexpr size_t kStoryIdOffset = 16;
@@ -111,11 +113,9 @@ Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
     return Error{ErrorCode::kDataLoss, "the spool header is truncated or damaged"};
   const auto version = load_value<uint8_t>(&bytes[kHeaderMagic.size()]);
   const auto is_valid_as = std::bind_front(has_valid_checksum, bytes);
-  if (version > kFormatVersion && std::ranges::none_of(kReadableVersions, is_valid_as)) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the spool has format version {}, but this release reads versions up to {}", version,
-                      kFormatVersion);
-  }
+  if (auto readable = kFormat.check_readable(version);
+      !readable && std::ranges::none_of(kReadableVersions, is_valid_as))
+    return readable.error();
   if (!is_valid_as(version)) return Error{ErrorCode::kDataLoss, "the spool header has a wrong checksum"};
   SpoolHeader header{std::string(bytes.substr(get_story_path_offset(version))),
                      StoryId{load_value<uint64_t>(&bytes[kStoryIdOffset])},

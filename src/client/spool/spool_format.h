@@ -35,7 +35,7 @@ struct SpoolHeader {
 // Returns an empty string without `claim`.
 std::string encode_spool_claim(const std::optional<ClaimHolder>& claim);
 std::string encode_spool_header(const SpoolHeader& header);
-// Fails with kDataLoss for damage, and with kInvalidArgument for the header of a newer release.
+// Fails with kDataLoss for damage, and with kIncompatibleVersion for the header of a newer release.
 Result<SpoolHeader> decode_spool_header(std::string_view bytes);
 
 struct SpoolStory {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/logging.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "runtime/concurrent_loop.h"
@@ -69,6 +70,9 @@ void UpgradeService::report_status(ClusterVersion version, const std::vector<Nod
     const auto on_reply = [=](const Result<GetVersionsReply>& reply) {
       NodeVersion& node = status->nodes[index];
       if (reply && reply->node_name == node.name) {
+#ifdef STORYLOG_NEXT_RELEASE
+        if (reply->next_release_field) STORYLOG_LOG(kInfo, "received the next release's field");
+#endif
         node.release = reply->release;
         node.cluster_version = reply->cluster_version;
         for (const auto& [client_version, count] : reply->client_connection_counts)
@@ -76,6 +80,10 @@ void UpgradeService::report_status(ClusterVersion version, const std::vector<Nod
       }
       on_done();
     };
+#ifdef STORYLOG_NEXT_RELEASE
+    // Until the upgrade is finalized, only the gate holds it back.
+    client_.call(nodes[index].address, NextReleaseRequest{}, kNodeTimeout, [](const Result<EmptyReply>&) {});
+#endif
     client_.call(nodes[index].address, GetVersionsRequest{version}, kNodeTimeout, on_reply);
   };
   run_concurrent_loop(node_.runtime, nodes.size(), SIZE_MAX, query_node, [=] {

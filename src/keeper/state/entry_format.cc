@@ -3,11 +3,13 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "core/stored_format.h"
 
 namespace storylog::keeper {
 namespace {
 
-constexpr uint8_t kEntryFormatVersion = 1;
+constexpr StoredFormat kFormat{.name = "log entry"};
+constexpr uint8_t kEntryFormatVersion = kFormat.get_ungated_version();
 constexpr size_t kShardOffset = 1;
 constexpr size_t kBodySizeOffset = 9;
 constexpr size_t kFirstStampOffset = 13;
@@ -24,9 +26,9 @@ void append_compressed_events(std::string& body, std::span<const EventDigest> di
 Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload) {
   std::vector<EntrySection> sections;
   if (payload.empty()) return sections;
-  if (const auto version = load_value<uint8_t>(payload.data()); version != kEntryFormatVersion) {
-    return make_error(ErrorCode::kDataLoss, "payload has format_version={}, expected {}", version, kEntryFormatVersion);
-  }
+  const auto version = load_value<uint8_t>(payload.data());
+  if (version == 0) return Error{ErrorCode::kDataLoss, "log entry has format_version=0"};
+  if (auto readable = kFormat.check_readable(version); !readable) return readable.error();
   for (payload.remove_prefix(1); !payload.empty();) {
     const size_t body_size =
         payload.size() < kSectionHeaderBytes ? 0 : load_value<uint32_t>(payload.data() + kBodySizeOffset);

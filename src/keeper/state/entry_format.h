@@ -41,7 +41,7 @@ struct EntrySection {
   std::string_view body;
 };
 
-// Returns kDataLoss if `payload` is truncated or has an unknown format version. The sections refer to `payload`.
+// Returns kDataLoss if `payload` is truncated, or see StoredFormat::check_readable. The sections refer to `payload`.
 Result<std::vector<EntrySection>> parse_entry_payload(std::string_view payload);
 
 // Calls `visit` with each event of a section of type kEvents, with its final timestamp. Returns kDataLoss at the first

@@ -261,6 +261,12 @@ void Proposer::log_snapshot() {
   if (builder_.get_size_bytes() > 0) log_.flush_entry();
   if (get_version() > kFirstClusterVersion) builder_.add_version_section(get_version());
   for (const auto& [shard_id, record] : shards_) add_shard_section(record);
+#ifdef STORYLOG_NEXT_RELEASE
+  if (get_version() >= get_value_gate(SectionType::kNextReleaseTest)) {
+    builder_.add_section({SectionType::kNextReleaseTest});
+    STORYLOG_LOG(kInfo, "logged the next release's section");
+  }
+#endif
   if (logged_lease_clock_ != 0ns) add_lease_clock_section();
   logged_dictionaries_.clear();
   is_building_snapshot_ = true;

@@ -119,7 +119,7 @@ void Wal::start_file_write() {
   queued_batch_.writes.push_back({current_file_, current_file_->size_bytes});
   if (current_file_->size_bytes == 0) {
     file_end_time_ = runtime_.get_monotonic_time() + max_file_age_;
-    return append_bytes(SharedBytes(encode_wal_file_header()));
+    return append_bytes(SharedBytes(encode_wal_file_header(runtime_.get_cluster_version())));
   }
   append_header(
       {.index = incarnation_.value, .payload_checksum = compute_hash64(""), .type = WalRecordType::kSyncMark});

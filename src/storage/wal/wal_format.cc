@@ -5,15 +5,20 @@
 
 #include "core/bytes.h"
 #include "core/hash.h"
+#include "core/stored_format.h"
 
 namespace storylog {
 namespace {
 
 constexpr std::string_view kFileMagic = "storylog wal";
-constexpr uint32_t kFormatVersion = 1;
+#ifdef STORYLOG_NEXT_RELEASE
+constexpr StoredFormat kFormat{.name = "WAL file", .gated_version = 2, .gate = kBaseClusterVersion + 1};
+#else
+constexpr StoredFormat kFormat{.name = "WAL file"};
+#endif
 constexpr std::string_view kRecordMagic = "\xf5record\xfa";
 
-static_assert(kFileMagic.size() + sizeof kFormatVersion + sizeof(uint64_t) == kWalFileHeaderBytes);
+static_assert(kFileMagic.size() + sizeof kFormat.base_version + sizeof(uint64_t) == kWalFileHeaderBytes);
 static_assert(kRecordMagic.size() + sizeof(WalRecord) + sizeof(uint64_t) == kWalRecordHeaderBytes);
 
 std::string encode_header(std::string_view magic, std::string_view fields, uint64_t seed) {
@@ -48,7 +53,9 @@ uint64_t compute_wal_file_salt(ClusterId cluster, uint64_t file_number) {
   return compute_hash64(view_bytes(file_number), cluster.value);
 }
 
-std::string encode_wal_file_header() { return encode_header(kFileMagic, view_bytes(kFormatVersion), 0); }
+std::string encode_wal_file_header(ClusterVersion permitted) {
+  return encode_header(kFileMagic, view_bytes(kFormat.select_version(permitted)), 0);
+}
 
 std::string encode_wal_record_header(const WalRecord& record, uint64_t salt, uint64_t file_offset) {
   return encode_header(kRecordMagic, view_bytes(record), salt ^ file_offset);
@@ -56,10 +63,7 @@ std::string encode_wal_record_header(const WalRecord& record, uint64_t salt, uin
 
 Result<WalFileScan> scan_wal_file(std::string_view content, uint64_t salt) {
   const auto version = decode_header<uint32_t>(content, kFileMagic, 0);
-  if (version && *version != kFormatVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "WAL file has format_version={}, expected {}", *version,
-                      kFormatVersion);
-  }
+  if (auto readable = kFormat.check_readable(version.value_or(0)); !readable) return readable.error();
   WalFileScan scan;
   size_t valid_end = kWalFileHeaderBytes;
   size_t invalid_end = 0;

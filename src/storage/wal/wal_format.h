@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "core/cluster_version.h"
 #include "core/identifiers.h"
 #include "storylog/result.h"
 
@@ -55,7 +56,7 @@ struct WalFileScan {
   uint64_t torn_offset = UINT64_MAX;
 };
 
-std::string encode_wal_file_header();
+std::string encode_wal_file_header(ClusterVersion permitted = kBaseClusterVersion);
 
 uint64_t compute_wal_file_salt(ClusterId cluster, uint64_t file_number);
 

@@ -9,12 +9,14 @@
 #include "core/coverage.h"
 #include "core/hash.h"
 #include "core/logging.h"
+#include "core/stored_format.h"
 #include "runtime/files.h"
 
 namespace storylog {
 namespace {
 
-constexpr uint32_t kFormatVersion = 2;
+constexpr StoredFormat kFormat{.name = "WAL progress file", .base_version = 2};
+constexpr uint32_t kFormatVersion = kFormat.get_ungated_version();
 constexpr size_t kSlotBytes = 64 * kKiB;
 constexpr size_t kSlotCount = 3;  // Slots 1 and 2 are written alternately.
 constexpr size_t kCopySlotIndex = 0;
@@ -80,10 +82,8 @@ Result<WalProgress::LoadedSlot> WalProgress::read_newest_slot() const {
     if (end_offset > kSlotBytes || header.sequence_number <= newest.sequence_number ||
         compute_hash64({slot + sizeof header.checksum, slot + end_offset}, cluster_.value) != header.checksum)
       continue;
-    if (header.format_version > kFormatVersion) {
-      return make_error(ErrorCode::kInvalidArgument, "{} has format_version={}, expected at most {}", path_,
-                        header.format_version, kFormatVersion);
-    }
+    if (auto readable = kFormat.check_readable(header.format_version); !readable)
+      return make_error(readable.error().code, "{}: {}", path_, readable.error().message);
     newest = {index, header.sequence_number, decode_incarnations({slot + header_bytes, slot + logs_offset})};
     if (header.format_version > 1) {
       newest.birth_time = header.birth_time;
