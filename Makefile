@@ -55,7 +55,7 @@ demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 .NOTPARALLEL:
 .PHONY: build demo test test-cpp test-simulation fault-tools test-python test-sanitizers build-address build-thread fuzz soak
 .PHONY: package build-portable test-extras lint format tools peer-tools configure clean
-.PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools log-tools
+.PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools log-tools record-protocol
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -85,6 +85,11 @@ test-cpp: build-tests
 test-simulation: test-cpp
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed 41 --count 2000 --jobs $(JOBS) --require-coverage $(COVERAGE_FILE)
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(COMMIT_SEED) --count $(NEW_SIMULATION_COUNT) --jobs $(JOBS)
+
+# Adds the client protocol's new messages to those that CI protects. See docs/internals/upgrades.md.
+record-protocol: configure
+	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) protocol_test
+	STORYLOG_RECORD_PROTOCOL=1 $(BUILD_DIRECTORY)/test_bin/protocol_test
 
 fault-tools: build
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog_record storylog_check fsync_stall

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "bench/activity.h"
-#include "schema/process_messages.h"
+#include "schema/protocol/process_messages.h"
 
 namespace storylog::bench {
 

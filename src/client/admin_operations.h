@@ -1,12 +1,12 @@
 // The administrative operations that take several requests. Each of the others is one Session::call_coordinator with
-// a request from schema/admin_messages.h.
+// a request from schema/protocol/admin_messages.h.
 #pragma once
 
 #include <string>
 #include <vector>
 
 #include "client/session.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/session.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
 
 namespace storylog {

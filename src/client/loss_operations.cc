@@ -1,8 +1,8 @@
 #include "client/loss_operations.h"
 
 #include "client/read/range_reader.h"
-#include "schema/admin_messages.h"
 #include "schema/clock_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog {
 namespace {

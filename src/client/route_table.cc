@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/session.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog::client {
 namespace {

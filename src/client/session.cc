@@ -4,7 +4,7 @@
 
 #include "client/read/shared_read_state.h"
 #include "runtime/post_result.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog {
 namespace {

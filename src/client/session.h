@@ -15,7 +15,7 @@
 #include "runtime/callback_scope.h"
 #include "runtime/request_coalescer.h"
 #include "schema/coordinator_messages.h"
-#include "schema/rejection.h"
+#include "schema/protocol/rejection.h"
 
 namespace storylog {
 

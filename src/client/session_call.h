@@ -6,10 +6,10 @@
 
 #include "rpc/rpc_client.h"
 #include "runtime/retried_call.h"
-#include "schema/admin_messages.h"
 #include "schema/coordinator_messages.h"
-#include "schema/rejection.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/admin_messages.h"
+#include "schema/protocol/rejection.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog {
 

@@ -3,8 +3,8 @@
 #include "core/names.h"
 #include "metadata/keys.h"
 #include "metadata/retired_stories.h"
-#include "schema/admin_messages.h"
 #include "schema/coordinator_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
 
 namespace storylog {

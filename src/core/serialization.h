@@ -315,13 +315,15 @@ Result<std::string> serialize_versioned(const T& value, ClusterVersion permitted
 }
 
 // Accepts the versions up to T::kFormatVersion or the highest gate, so raising either only excludes earlier releases.
+// A higher one is kIncompatibleVersion.
 template <typename T>
 Result<T> deserialize_versioned(std::string_view bytes) {
   constexpr int kNewestVersion = serialization::kHasGate<T> ? serialization::kHighestGate<T> : T::kFormatVersion;
   const int version = bytes.empty() ? 0 : static_cast<uint8_t>(bytes.front());
   if (version == 0 || version > kNewestVersion) {
-    return make_error(ErrorCode::kInvalidArgument, "record has format_version={}, expected {}{}", version,
-                      kNewestVersion, version == 0 ? "" : "; it needs a newer release");
+    return make_error(version == 0 ? ErrorCode::kInvalidArgument : ErrorCode::kIncompatibleVersion,
+                      "record has format_version={}, expected {}{}", version, kNewestVersion,
+                      version == 0 ? "" : "; it needs a newer release");
   }
   return deserialize<T>(bytes.substr(1));
 }

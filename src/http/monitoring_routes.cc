@@ -1,5 +1,5 @@
 #include "http/routes.h"
-#include "schema/metrics_messages.h"
+#include "schema/protocol/metrics_messages.h"
 #include "schema/readiness_messages.h"
 
 namespace storylog::http {

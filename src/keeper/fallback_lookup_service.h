@@ -4,7 +4,7 @@
 
 #include "keeper/partition_context.h"
 #include "runtime/request_coalescer.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog::keeper {
 

@@ -7,8 +7,8 @@
 #include "core/settings.h"
 #include "core/units.h"
 #include "replication/replication_options.h"
-#include "schema/append_messages.h"
-#include "schema/story.h"
+#include "schema/protocol/append_messages.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -8,7 +8,7 @@
 #include "metadata/records.h"
 #include "metadata/retention.h"
 #include "metadata/retired_stories.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog::keeper {
 namespace {

@@ -8,7 +8,7 @@
 #include "rpc/rpc_server.h"
 #include "runtime/callback_scope.h"
 #include "schema/coordinator_messages.h"
-#include "schema/story_state_messages.h"
+#include "schema/protocol/story_state_messages.h"
 
 namespace storylog {
 class Session;

@@ -5,7 +5,7 @@
 #include <cstdint>
 
 #include "core/identifiers.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 
 namespace storylog::keeper {
 

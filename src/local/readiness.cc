@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "local/ports.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "schema/readiness_messages.h"
 #include "server/blocking_call.h"
 

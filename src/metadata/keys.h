@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "core/identifiers.h"
+#include "schema/story_path_record.h"
 
 namespace storylog {
 

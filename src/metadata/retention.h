@@ -5,7 +5,7 @@
 
 #include "core/running_time.h"
 #include "metadata/keys.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -13,7 +13,7 @@
 
 #include "core/hash.h"
 #include "metadata/records.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 #include <map>
 #include <vector>
 
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -1,7 +1,7 @@
 #include "metrics/metrics_service.h"
 
 #include "metrics/report_metrics.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog {
 namespace {

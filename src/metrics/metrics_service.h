@@ -4,7 +4,7 @@
 #include "role/node_context.h"
 #include "rpc/rpc_client.h"
 #include "runtime/linux/linux_runtime.h"
-#include "schema/metrics_messages.h"
+#include "schema/protocol/metrics_messages.h"
 
 namespace storylog {
 

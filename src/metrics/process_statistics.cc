@@ -2,7 +2,7 @@
 
 #include <sys/resource.h>
 
-#include "schema/process_messages.h"
+#include "schema/protocol/process_messages.h"
 
 namespace storylog {
 namespace {

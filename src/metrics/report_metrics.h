@@ -5,7 +5,7 @@
 #include "role/node_context.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/merger_messages.h"
-#include "schema/process_messages.h"
+#include "schema/protocol/process_messages.h"
 #include "schema/quota_messages.h"
 #include "storylog/admin_types.h"
 

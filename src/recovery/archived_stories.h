@@ -6,7 +6,7 @@
 #include "merger/files/stored_files.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "schema/catalog.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 #include "storage/object_store.h"
 
 namespace storylog {

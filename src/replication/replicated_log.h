@@ -131,7 +131,7 @@ class ReplicatedLog {
   // Adds that entry now, calling take_entry_content before it returns.
   virtual void flush_entry() = 0;
 
-  // `tick` is zero or a constant of schema/tick.h. A new leader has none.
+  // `tick` is zero or a constant of schema/protocol/tick.h. A new leader has none.
   virtual void set_tick(Duration tick) = 0;
 
   // Returns the payload bytes that are not committed yet or still wait for this keeper's disk, for back-pressure.

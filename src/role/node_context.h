@@ -11,7 +11,7 @@
 #include "runtime/cluster_clock.h"
 #include "runtime/health_checks.h"
 #include "runtime/runtime.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 #include "schema/topology.h"
 
 namespace storylog {

@@ -9,21 +9,13 @@
 
 #include "core/fields.h"
 #include "core/identifiers.h"
-#include "schema/event_totals.h"
+#include "schema/protocol/byte_range.h"
+#include "schema/protocol/event_totals.h"
 
 namespace storylog {
 
 // Names a segment file: a file on mergers, or an archive object. Random; never reused.
 using SegmentFileId = Identifier<struct SegmentFileTag>;
-
-struct ByteRange {
-  uint64_t offset = 0;
-  uint64_t size_bytes = 0;
-
-  bool operator==(const ByteRange&) const = default;
-
-  STORYLOG_FIELDS((1, offset), (2, size_bytes))
-};
 
 // The Extent::pack_generation of a pack that no other one replaces.
 constexpr uint8_t kPermanentGeneration = 255;

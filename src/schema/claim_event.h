@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "core/event_record.h"
-#include "schema/claim_messages.h"
+#include "schema/protocol/claim_messages.h"
 #include "storylog/read.h"
 
 namespace storylog {

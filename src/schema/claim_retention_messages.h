@@ -4,7 +4,7 @@
 
 #include "core/fields.h"
 #include "rpc/message.h"
-#include "schema/rejection.h"
+#include "schema/protocol/rejection.h"
 
 namespace storylog {
 

@@ -6,8 +6,8 @@
 
 #include "core/fields.h"
 #include "rpc/message.h"
-#include "schema/admin_messages.h"
-#include "schema/story.h"
+#include "schema/protocol/admin_messages.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -9,7 +9,7 @@
 #include "rpc/message.h"
 #include "schema/catalog.h"
 #include "schema/id_record.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 
 #include "rpc/message.h"
 #include "schema/catalog.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

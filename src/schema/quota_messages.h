@@ -6,7 +6,8 @@
 
 #include "core/public_fields.h"
 #include "rpc/message.h"
-#include "schema/event_totals.h"
+#include "schema/protocol/chronicle_messages.h"
+#include "schema/protocol/event_totals.h"
 
 namespace storylog {
 
@@ -16,26 +17,6 @@ struct QuotaRecord {
   std::string chronicle;
   QuotaSettings settings;     // An absent field has its default.
   uint64_t change_count = 0;  // See GetChangeCountRequest.
-
-  STORYLOG_FIELDS((1, chronicle), (2, settings), (3, change_count))
-};
-
-struct DescribeChronicleRequest {
-  static constexpr MethodId kMethod = 106;
-  using Reply = ChronicleDescription;
-
-  std::string chronicle;
-
-  STORYLOG_FIELDS((1, chronicle))
-};
-
-struct SetQuotaRequest {
-  static constexpr MethodId kMethod = 107;
-  using Reply = ChronicleDescription;
-
-  std::string chronicle;
-  QuotaSettings settings;
-  std::optional<uint64_t> change_count;  // See GetChangeCountRequest.
 
   STORYLOG_FIELDS((1, chronicle), (2, settings), (3, change_count))
 };

@@ -9,7 +9,7 @@
 
 #include "rpc/message.h"
 #include "schema/id_record.h"
-#include "schema/rejection.h"
+#include "schema/protocol/rejection.h"
 
 namespace storylog {
 

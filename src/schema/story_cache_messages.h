@@ -9,7 +9,7 @@
 #include "core/fields.h"
 #include "core/running_time.h"
 #include "rpc/message.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

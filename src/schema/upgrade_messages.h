@@ -7,24 +7,10 @@
 
 #include "core/fields.h"
 #include "rpc/message.h"
+#include "schema/protocol/version_messages.h"
 #include "storylog/upgrade.h"
 
 namespace storylog {
-
-template <>
-struct FieldTable<NodeVersion> {
-  STORYLOG_FIELDS((1, name), (2, role), (3, oldest_version), (4, newest_version), (5, release), (6, cluster_version))
-};
-
-template <>
-struct FieldTable<ClientVersion> {
-  STORYLOG_FIELDS((1, version), (2, connection_count))
-};
-
-template <>
-struct FieldTable<UpgradeStatus> {
-  STORYLOG_FIELDS((1, cluster_version), (2, can_finalize), (3, nodes), (4, clients))
-};
 
 struct GetVersionsReply {
   std::string node_name;
@@ -57,16 +43,6 @@ struct NextReleaseRequest {
   static constexpr MethodId kMethod = 301;
   static constexpr ClusterVersion kGate = kBaseClusterVersion + 1;
   using Reply = EmptyReply;
-};
-
-// To a coordinator.
-struct UpgradeRequest {
-  static constexpr MethodId kMethod = 113;
-  using Reply = UpgradeStatus;
-
-  bool finalizes = false;  // Otherwise the request changes nothing.
-
-  STORYLOG_FIELDS((1, finalizes))
 };
 
 }  // namespace storylog

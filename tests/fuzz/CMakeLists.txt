@@ -1,8 +1,8 @@
 # Lists every struct of src/schema, so that a new message is tested without being named here.
-file(GLOB schema_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/schema/*.h)
+file(GLOB_RECURSE schema_headers CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/schema/*.h)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${schema_headers})
 foreach(header ${schema_headers})
-  cmake_path(GET header FILENAME header_name)
+  cmake_path(RELATIVE_PATH header BASE_DIRECTORY ${PROJECT_SOURCE_DIR}/src/schema OUTPUT_VARIABLE header_name)
   string(APPEND schema_includes "#include \"schema/${header_name}\"\n")
   file(STRINGS ${header} declarations REGEX "^struct ")
   list(FILTER declarations EXCLUDE REGEX "^struct FieldTable<")

@@ -1,15 +1,15 @@
 // Well-formed requests with arbitrary field values, sent to the production handlers of a simulated cluster.
 #include "client/read/range_reader.h"
 #include "fuzz/event_generation.h"
-#include "schema/admin_messages.h"
-#include "schema/append_messages.h"
-#include "schema/claim_messages.h"
 #include "schema/coordinator_messages.h"
-#include "schema/follow_messages.h"
 #include "schema/merger_messages.h"
-#include "schema/read_messages.h"
-#include "schema/route_messages.h"
-#include "schema/story_state_messages.h"
+#include "schema/protocol/admin_messages.h"
+#include "schema/protocol/append_messages.h"
+#include "schema/protocol/claim_messages.h"
+#include "schema/protocol/follow_messages.h"
+#include "schema/protocol/read_messages.h"
+#include "schema/protocol/route_messages.h"
+#include "schema/protocol/story_state_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::fuzz {

@@ -5,7 +5,7 @@
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
 #include "client/write/story_writer.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {

@@ -5,8 +5,8 @@
 
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
-#include "schema/admin_messages.h"
 #include "schema/claim_event.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {

@@ -8,8 +8,8 @@
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
 #include "runtime/periodic_timer.h"
-#include "schema/admin_messages.h"
 #include "schema/keeper_control_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/freeze_meter.h"
 #include "simulation/harness/cluster_operator.h"
 

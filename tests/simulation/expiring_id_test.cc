@@ -1,7 +1,7 @@
 // Calls whose attempts are further apart than the story's retention.
 #include <gtest/gtest.h>
 
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {

@@ -3,7 +3,7 @@
 
 #include <list>
 
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 #include "simulation/freeze_meter.h"
 #include "simulation/harness/simulated_cluster.h"
 

@@ -4,7 +4,7 @@
 
 #include "client/claims/claim_call.h"
 #include "client/read/range_reader.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
 #include "simulation/harness/cluster_operator.h"
 

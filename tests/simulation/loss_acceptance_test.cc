@@ -8,8 +8,8 @@
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
-#include "schema/admin_messages.h"
 #include "schema/clock_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/cluster_operator.h"
 #include "simulation/harness/metadata_loss.h"
 

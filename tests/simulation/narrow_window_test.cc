@@ -1,8 +1,8 @@
 // The default acceptance window, which is narrow until a story's first supplied timestamp.
 #include <gmock/gmock.h>
 
-#include "schema/admin_messages.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/admin_messages.h"
+#include "schema/protocol/read_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {

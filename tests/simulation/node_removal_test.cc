@@ -4,7 +4,7 @@
 
 #include "client/admin_operations.h"
 #include "metadata/keys.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {

@@ -6,7 +6,7 @@
 
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
 #include "simulation/harness/cluster_operator.h"
 

@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/write/story_writer.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 #include "simulation/harness/simulation.h"
 
 namespace storylog::simulation {

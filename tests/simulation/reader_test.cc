@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "client/read/range_reader.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {

@@ -3,9 +3,9 @@
 
 #include <list>
 
-#include "schema/admin_messages.h"
 #include "schema/keeper_control_messages.h"
-#include "schema/tick.h"
+#include "schema/protocol/admin_messages.h"
+#include "schema/protocol/tick.h"
 #include "simulation/harness/simulated_cluster.h"
 
 namespace storylog::simulation {

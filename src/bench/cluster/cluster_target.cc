@@ -5,7 +5,7 @@
 #include "bench/cluster/reference_clock_monitor.h"
 #include "bench/usage_monitor.h"
 #include "client/write/story_writer.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog::bench {
 namespace {

@@ -1,7 +1,7 @@
 #include "bench/cluster/reference_clock_monitor.h"
 
 #include "bench/cluster/probe.h"
-#include "schema/process_messages.h"
+#include "schema/protocol/process_messages.h"
 
 namespace storylog::bench {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "client/claims/id_owner_call.h"
 #include "client/claims/payload_reader.h"
-#include "schema/claim_messages.h"
+#include "schema/protocol/claim_messages.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "client/claims/claim_call.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::client {
 

@@ -16,8 +16,8 @@
 #include "client/session.h"
 #include "core/time_set.h"
 #include "runtime/callback_scope.h"
-#include "schema/event_selection.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/event_selection.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 

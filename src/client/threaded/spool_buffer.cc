@@ -7,7 +7,7 @@
 #include "client/write/append_outcome.h"
 #include "core/logging.h"
 #include "core/names.h"
-#include "schema/claim_messages.h"
+#include "schema/protocol/claim_messages.h"
 
 namespace storylog {
 namespace {

@@ -11,7 +11,7 @@
 #include "core/identifiers.h"
 #include "core/units.h"
 #include "runtime/runtime.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::client {
 

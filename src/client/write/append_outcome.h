@@ -3,7 +3,7 @@
 
 #include "client/write/append_batch.h"
 #include "core/time_validation.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::client {
 

@@ -1,6 +1,6 @@
 #include "client/write/append_target.h"
 
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog::client {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "client/write/append_batch.h"
 #include "core/zstd_dictionary.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::client {
 

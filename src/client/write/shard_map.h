@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog::client {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 
 namespace storylog::client {
 namespace {

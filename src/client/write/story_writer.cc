@@ -9,7 +9,7 @@
 #include "client/write/shard_sender.h"
 #include "core/logging.h"
 #include "core/names.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 
 namespace storylog {
 

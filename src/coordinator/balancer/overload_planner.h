@@ -9,7 +9,7 @@
 
 #include "coordinator/balancer/load_model.h"
 #include "coordinator/coordinator_options.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 
 #include "coordinator/balancer/load_model.h"
 #include "runtime/runtime.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

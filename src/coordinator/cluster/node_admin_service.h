@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/coordinator_context.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 #include "coordinator/loss/loss_admin_service.h"
 #include "coordinator/stories/story_record.h"
 #include "runtime/concurrent_loop.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "schema/readiness_messages.h"
 
 namespace storylog {

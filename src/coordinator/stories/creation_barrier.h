@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "metadata/record_cache.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

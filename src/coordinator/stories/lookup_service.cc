@@ -13,7 +13,7 @@
 #include "metadata/partition_route.h"
 #include "metadata/unknown_time.h"
 #include "runtime/post_result.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog {
 namespace {

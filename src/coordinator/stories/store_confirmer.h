@@ -6,7 +6,7 @@
 
 #include "coordinator/stories/confirmation.h"
 #include "metadata/record_cache.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

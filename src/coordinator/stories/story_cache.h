@@ -9,8 +9,8 @@
 #include "metadata/batching_store.h"
 #include "metadata/record_cache.h"
 #include "metadata/retired_stories.h"
+#include "schema/protocol/story.h"
 #include "schema/quota_messages.h"
-#include "schema/story.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "core/names.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 #include "storylog/admin_types.h"
 
 namespace storylog {

@@ -12,7 +12,7 @@
 #include "keeper/keeper_options.h"
 #include "keeper/work_budget.h"
 #include "rpc/rpc_server.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::keeper {
 

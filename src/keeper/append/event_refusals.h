@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "rpc/rpc_server.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::keeper {
 

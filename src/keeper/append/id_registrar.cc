@@ -4,7 +4,7 @@
 #include "core/coverage.h"
 #include "keeper/rejections.h"
 #include "keeper/route_refresh.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 
 namespace storylog::keeper {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "keeper/append/rate_trend.h"
 #include "keeper/state/partition_state.h"
-#include "schema/append_messages.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog::keeper {
 

@@ -7,7 +7,7 @@
 
 #include "role/node_context.h"
 #include "schema/id_record.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog::keeper {
 

@@ -9,7 +9,7 @@
 
 #include "keeper/state/event_index.h"
 #include "rpc/rpc_server.h"
-#include "schema/follow_messages.h"
+#include "schema/protocol/follow_messages.h"
 
 namespace storylog::keeper {
 

@@ -1,6 +1,6 @@
 #include "keeper/read/route_watchers.h"
 
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog::keeper {
 

@@ -4,7 +4,7 @@
 #include <memory>
 
 #include "rpc/rpc_server.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog::keeper {
 

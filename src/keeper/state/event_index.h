@@ -11,8 +11,8 @@
 #include "core/time_set.h"
 #include "keeper/state/block_deque.h"
 #include "replication/replicated_log.h"
-#include "schema/event_totals.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/event_totals.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog::keeper {
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "core/units.h"
-#include "schema/event_totals.h"
+#include "schema/protocol/event_totals.h"
 #include "storylog/timestamp.h"
 
 namespace storylog::keeper {

@@ -1,7 +1,7 @@
 #include "merger/read/tier_read_service.h"
 
 #include "merger/catalog/catalog_edits.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 namespace {

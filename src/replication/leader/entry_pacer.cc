@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "core/logging.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 
 namespace storylog {
 namespace {

@@ -22,14 +22,14 @@ std::string seal_record(const Record& record) {
   return seal_bytes(serialize_versioned(record));
 }
 
-// Returns kDataLoss if `sealed` is damaged or has another format version.
+// Returns kDataLoss if `sealed` is damaged, and kIncompatibleVersion if it is intact but of a newer release.
 template <typename Record>
 Result<Record> unseal_record(std::string_view sealed, size_t max_content_bytes = kMaxSealedContentBytes) {
   const Result<std::string> content = unseal_bytes(sealed, max_content_bytes);
   if (!content) return content.error();
   Result<Record> record = deserialize_versioned<Record>(*content);
-  if (!record) return Error{ErrorCode::kDataLoss, record.error().message};
-  return record;
+  if (record || record.error().code == ErrorCode::kIncompatibleVersion) return record;
+  return Error{ErrorCode::kDataLoss, record.error().message};
 }
 
 }  // namespace storylog

@@ -12,7 +12,7 @@
 
 #include "core/fields.h"
 #include "schema/catalog.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 #include "storage/segment/segment_index.h"
 
 namespace storylog {

@@ -8,7 +8,8 @@
 #include <vector>
 
 #include "core/fields.h"
-#include "schema/segment_block.h"
+#include "schema/catalog.h"
+#include "schema/protocol/segment_block.h"
 
 namespace storylog {
 

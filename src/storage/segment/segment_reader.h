@@ -10,7 +10,7 @@
 #include "core/story_position.h"
 #include "core/time_set.h"
 #include "core/units.h"
-#include "schema/event_selection.h"
+#include "schema/protocol/event_selection.h"
 #include "storage/segment/run_table.h"
 #include "storage/segment/segment_index.h"
 

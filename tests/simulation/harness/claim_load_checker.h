@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/session.h"
-#include "schema/claim_messages.h"
+#include "schema/protocol/claim_messages.h"
 #include "simulation/harness/history.h"
 #include "simulator/simulator.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
 #include "simulation/harness/simulated_cluster.h"
 

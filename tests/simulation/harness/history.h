@@ -10,7 +10,7 @@
 
 #include "core/hash.h"
 #include "schema/claim_event.h"
-#include "schema/event_selection.h"
+#include "schema/protocol/event_selection.h"
 #include "storylog/claim.h"
 
 namespace storylog::simulation {

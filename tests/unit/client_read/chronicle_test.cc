@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "client/read/read_position.h"
-#include "schema/story_state_messages.h"
+#include "schema/protocol/story_state_messages.h"
 #include "unit/client_read/read_fixture.h"
 
 namespace storylog {

@@ -1,7 +1,7 @@
 #include "unit/client_read/fake_cluster.h"
 
 #include "core/logging.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/route_messages.h"
 
 namespace storylog {
 

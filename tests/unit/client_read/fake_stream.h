@@ -4,7 +4,7 @@
 #include <map>
 
 #include "rpc/rpc_server.h"
-#include "schema/follow_messages.h"
+#include "schema/protocol/follow_messages.h"
 #include "unit/client_read/story_model.h"
 
 namespace storylog {

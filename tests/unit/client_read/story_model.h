@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "schema/merger_messages.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 #include "simulator/simulator.h"
 
 namespace storylog {

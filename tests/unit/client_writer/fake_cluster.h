@@ -8,9 +8,9 @@
 
 #include "client/session.h"
 #include "rpc/rpc_server.h"
-#include "schema/append_messages.h"
-#include "schema/read_messages.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/append_messages.h"
+#include "schema/protocol/read_messages.h"
+#include "schema/protocol/route_messages.h"
 #include "simulator/simulator.h"
 
 namespace storylog {

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "client/write/congestion_window.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 #include "unit/client_writer/fake_cluster.h"
 
 namespace storylog {

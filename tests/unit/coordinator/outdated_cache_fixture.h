@@ -1,6 +1,6 @@
 #pragma once
 
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/coordinator/cluster_fixture.h"
 
 namespace storylog {

@@ -1,7 +1,7 @@
 // A coordinator whose watches are silent, and which gets no message from the other coordinators.
 #include "metadata/keys.h"
+#include "schema/protocol/route_messages.h"
 #include "schema/quota_messages.h"
-#include "schema/route_messages.h"
 #include "unit/coordinator/outdated_cache_fixture.h"
 
 namespace storylog {

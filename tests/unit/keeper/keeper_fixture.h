@@ -10,9 +10,9 @@
 
 #include "keeper/keeper_service.h"
 #include "rpc/rpc_client.h"
-#include "schema/append_messages.h"
-#include "schema/read_messages.h"
-#include "schema/route_messages.h"
+#include "schema/protocol/append_messages.h"
+#include "schema/protocol/read_messages.h"
+#include "schema/protocol/route_messages.h"
 #include "simulator/simulator.h"
 #include "unit/keeper/fake_log.h"
 #include "unit/keeper/fake_published_ids.h"

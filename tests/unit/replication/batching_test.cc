@@ -1,5 +1,5 @@
 #include "replication/leader/entry_pacer.h"
-#include "schema/tick.h"
+#include "schema/protocol/tick.h"
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {

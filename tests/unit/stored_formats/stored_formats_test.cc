@@ -13,10 +13,12 @@
 #include "keeper/state/shard_record.h"
 #include "merger/files/empty_tails.h"
 #include "merger/maintenance/archive_scrubber.h"
+#include "merger/files/pack_key.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "node/data_directory.h"
 #include "replication/failover/epoch_file.h"
 #include "runtime/files.h"
+#include "schema/claim_event.h"
 #include "schema/coordinator_messages.h"
 #include "schema/replication_messages.h"
 #include "simulator/simulator.h"
@@ -326,6 +328,69 @@ TEST(StoredFormats, WritesTheSameIdFile) {
   std::string bytes = name + *read_file(file_system, "/ids-v2/" + name);
   bytes.erase(bytes.find_last_not_of('\0') + 1);
   EXPECT_EQ(load_sample("id_file_2", bytes), bytes);
+}
+
+// Until an upgrade is finalized, the previous release must read what these writers produce, so other bytes need a
+// gate; see StoredFormat. The tests above do the same for id sections and id files.
+void check_written_bytes(std::string_view name, const std::string& bytes) {
+  EXPECT_EQ(load_sample(name, bytes), bytes) << name;
+}
+
+TEST(WrittenFormats, WalIsUnchanged) {
+  const WalRecord record{{1}, {2}, 5, kStart, 4, compute_hash64("x"), 1, WalRecordType::kSnapshotEntry};
+  check_written_bytes("written_wal", encode_wal_file_header(kBaseClusterVersion) +
+                                         encode_wal_record_header(record, compute_wal_file_salt({7}, 8), 24));
+  Simulator simulator;
+  SimulatedMachine& machine = simulator.get_machine("keeper");
+  SimulatedProcess& process = machine.start_process();
+  WalProgress& progress = process.emplace<WalProgress>(process, "/progress", ClusterId{7});
+  progress.add_record(record);
+  progress.start_incarnation({3}, [] {});
+  simulator.run_for(1s);
+  ASSERT_TRUE(progress.store_stop_mark());
+  // It omits the checksum and the birth time, which depend on the simulated disk.
+  const std::string slot(machine.get_disk().find_file("/progress")->get_content().substr(0, 72));
+  check_written_bytes("written_wal_progress", slot.substr(8, 16) + slot.substr(32));
+}
+
+TEST(WrittenFormats, LogEntryIsUnchanged) {
+  const keeper::EventDigest digest{{1, 2}, 3, 4, 0, 1, 1, 5, 6};
+  keeper::EntryBuilder builder;
+  const std::string body = encode_grouped_events(std::array{keeper::EventGroup{7, 1}}, std::array{digest}, "frames");
+  builder.add_section({keeper::SectionType::kGroupedEvents, {20}, SharedBytes(body), kStart});
+  check_written_bytes("written_log_entry", std::string(builder.take_content().payload.view()));
+}
+
+TEST(WrittenFormats, BlockAndPackKeyAreUnchanged) {
+  const EncodedSegment segment = encode_segment(kStory, kStart, kStart + 1s, kEvents, build_id_section(kEvents));
+  const SegmentBlock& block = segment.index.row_groups.at(0).blocks.at(0);
+  const std::string bytes = segment.bytes.substr(block.bytes.offset, block.bytes.size_bytes);
+  // The compressed bytes depend on the version of zstd.
+  check_written_bytes("written_block_headers", *decompress_zstd_frame(bytes.substr(0, block.header_size_bytes), kKiB));
+  check_written_bytes("written_block_payloads", *decompress_zstd_frame(bytes.substr(block.header_size_bytes), kKiB));
+  Extent pack = make_extent();
+  pack.pack_story = kStory;
+  pack.pack_generation = 2;
+  check_written_bytes("written_pack_key", make_pack_key(pack));
+}
+
+TEST(WrittenFormats, SpoolAndClaimEventAreUnchanged) {
+  std::string frame;
+  client::encode_spool_frame(kEvents[0], 9, frame);
+  check_written_bytes("written_spool", client::encode_spool_header({"c/s", kStory, 9, 12, kStart, 11}) + frame);
+  const ClaimRecord claim{.id = "job", .owner = "a", .generation = 1, .nonce = "n", .taken_at = kStart, .lease = 1s};
+  check_written_bytes("written_claim_event", encode_claim_event({ClaimEventType::kRenewal, claim}, "id", kStart + 1s));
+}
+
+TEST(StoredFormats, NewerFormatIsNotReportedAsDamage) {
+  std::string record = serialize_versioned(SegmentIndex());
+  record.front() = kBaseClusterVersion + 1;
+  EXPECT_EQ(unseal_record<SegmentIndex>(seal_bytes(record)).error().code, ErrorCode::kIncompatibleVersion);
+  std::string spool_header = client::encode_spool_header({"c/s", kStory});
+  ++spool_header.at(7);  // The version, and the checksum that it seeds.
+  ++spool_header.at(8);
+  EXPECT_EQ(client::decode_spool_header(spool_header).error().code, ErrorCode::kIncompatibleVersion);
+  EXPECT_EQ(keeper::parse_entry_payload("\x02").error().code, ErrorCode::kIncompatibleVersion);
 }
 
 }  // namespace

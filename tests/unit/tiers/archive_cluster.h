@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "merger/files/file_summary.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {

@@ -3,8 +3,8 @@
 
 #include "client/claims/claim_call.h"
 #include "client/read/range_reader.h"
-#include "schema/admin_messages.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/admin_messages.h"
+#include "schema/protocol/read_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {

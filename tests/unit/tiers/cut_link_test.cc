@@ -4,7 +4,7 @@
 #include "client/loss_operations.h"
 #include "metadata/keys.h"
 #include "metadata/records.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {

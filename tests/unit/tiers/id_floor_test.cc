@@ -3,7 +3,7 @@
 
 #include "client/read/range_reader.h"
 #include "merger/catalog/catalog_rebuild.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {

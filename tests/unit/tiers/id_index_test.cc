@@ -4,9 +4,9 @@
 
 #include "client/admin_operations.h"
 #include "keeper/ids/id_searcher.h"
-#include "schema/admin_messages.h"
 #include "schema/id_messages.h"
 #include "schema/merger_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {

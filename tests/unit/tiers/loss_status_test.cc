@@ -1,7 +1,7 @@
 // The status after an operator has accepted the loss of segment files.
 #include <gtest/gtest-spi.h>
 
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {

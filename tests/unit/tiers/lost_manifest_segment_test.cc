@@ -2,7 +2,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {

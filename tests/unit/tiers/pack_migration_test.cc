@@ -5,7 +5,7 @@
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "support/rewritten_objects.h"

@@ -6,7 +6,7 @@
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
 #include "storage/segment/sealed_record.h"
 #include "unit/tiers/archive_cluster.h"

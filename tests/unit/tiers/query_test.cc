@@ -5,7 +5,7 @@
 #include "client/read/shared_read_state.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {

@@ -7,7 +7,7 @@
 #include "metadata/retired_stories.h"
 #include "recovery/metadata_image.h"
 #include "schema/creation_messages.h"
-#include "schema/story_state_messages.h"
+#include "schema/protocol/story_state_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {

@@ -3,7 +3,7 @@
 #include "client/read/range_reader.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_storage.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog::simulation {
 namespace {

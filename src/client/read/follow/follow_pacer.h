@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "schema/follow_messages.h"
+#include "schema/protocol/follow_messages.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 
 #include "client/session.h"
 #include "runtime/callback_scope.h"
-#include "schema/follow_messages.h"
+#include "schema/protocol/follow_messages.h"
 
 namespace storylog {
 

@@ -3,7 +3,7 @@
 #include <list>
 
 #include "client/read/sources/page_decoder.h"
-#include "schema/follow_messages.h"
+#include "schema/protocol/follow_messages.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 #include <tuple>
 
 #include "client/read/read_context.h"
-#include "schema/follow_messages.h"
+#include "schema/protocol/follow_messages.h"
 
 namespace storylog {
 

@@ -6,7 +6,7 @@
 
 #include "core/lru_cache.h"
 #include "runtime/runtime.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

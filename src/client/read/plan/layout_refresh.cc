@@ -2,7 +2,7 @@
 
 #include "client/read/shared_read_state.h"
 #include "core/coverage.h"
-#include "schema/story_state_messages.h"
+#include "schema/protocol/story_state_messages.h"
 
 namespace storylog {
 namespace {

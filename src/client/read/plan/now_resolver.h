@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "client/read/plan/registry_reader.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 #include <string>
 #include <unordered_map>
 
-#include "schema/event_selection.h"
+#include "schema/protocol/event_selection.h"
 #include "storylog/read.h"
 
 namespace storylog {

@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/read/read_context.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 

@@ -5,8 +5,8 @@
 #include "core/coverage.h"
 #include "core/format.h"
 #include "core/zstd_frame.h"
-#include "schema/append_messages.h"
 #include "schema/page_refinement.h"
+#include "schema/protocol/append_messages.h"
 
 namespace storylog {
 namespace {

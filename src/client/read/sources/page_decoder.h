@@ -4,7 +4,7 @@
 
 #include "client/session.h"
 #include "core/zstd_dictionary.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 

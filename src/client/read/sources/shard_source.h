@@ -3,7 +3,7 @@
 #include "client/read/follow/pushed_page_decoder.h"
 #include "client/read/shared_read_state.h"
 #include "client/read/sources/page_source.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 

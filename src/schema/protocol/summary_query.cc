@@ -1,4 +1,4 @@
-#include "schema/summary_query.h"
+#include "schema/protocol/summary_query.h"
 
 #include <algorithm>
 

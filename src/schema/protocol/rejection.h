@@ -6,8 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "schema/story.h"
-#include "schema/topology.h"
+#include "schema/protocol/nodes.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

@@ -9,7 +9,7 @@
 #include "core/fields.h"
 #include "core/identifiers.h"
 #include "core/operation_id.h"
-#include "schema/topology.h"
+#include "schema/protocol/nodes.h"
 
 namespace storylog {
 
@@ -205,15 +205,6 @@ inline Timestamp get_default_start(const StoryDescriptor& story, Timestamp expir
   }
   return std::max(start, expired_through);
 }
-
-// Finds a story by its id. Immutable: if the path's StoryRecord has another id, this story was deleted.
-struct StoryPathRecord {
-  static constexpr uint8_t kFormatVersion = 1;
-
-  std::string path;
-
-  STORYLOG_FIELDS((1, path))
-};
 
 // The payload of an event in a chronicle's registry story, encoded with serialize_versioned. The timestamp of a
 // creation is the story's `created_at`; no read returns an event at or above that of a deletion as final.

@@ -4,7 +4,7 @@
 #include <string>
 
 #include "core/fields.h"
-#include "schema/catalog.h"
+#include "schema/protocol/byte_range.h"
 
 namespace storylog {
 

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "rpc/message.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 

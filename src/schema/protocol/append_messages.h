@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "rpc/message.h"
-#include "schema/rejection.h"
+#include "schema/protocol/rejection.h"
 
 namespace storylog {
 

@@ -9,8 +9,8 @@
 #include "core/public_fields.h"
 #include "core/story_position.h"
 #include "rpc/message.h"
-#include "schema/event_selection.h"
-#include "schema/rejection.h"
+#include "schema/protocol/event_selection.h"
+#include "schema/protocol/rejection.h"
 
 namespace storylog {
 

@@ -1,4 +1,4 @@
-#include "schema/event_selection.h"
+#include "schema/protocol/event_selection.h"
 
 #include "core/event_record.h"
 #include "core/format.h"

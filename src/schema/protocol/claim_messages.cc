@@ -1,4 +1,4 @@
-#include "schema/claim_messages.h"
+#include "schema/protocol/claim_messages.h"
 
 #include "core/event_record.h"
 #include "core/names.h"

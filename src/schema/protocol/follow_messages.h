@@ -8,8 +8,8 @@
 #include <vector>
 
 #include "core/fields.h"
-#include "schema/read_messages.h"
-#include "schema/tick.h"
+#include "schema/protocol/read_messages.h"
+#include "schema/protocol/tick.h"
 
 namespace storylog {
 

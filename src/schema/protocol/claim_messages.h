@@ -11,7 +11,7 @@
 #include "core/public_fields.h"
 #include "core/units.h"
 #include "rpc/message.h"
-#include "schema/rejection.h"
+#include "schema/protocol/rejection.h"
 #include "storylog/claim.h"
 
 namespace storylog {

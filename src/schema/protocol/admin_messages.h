@@ -8,7 +8,7 @@
 
 #include "core/public_fields.h"
 #include "rpc/message.h"
-#include "schema/story.h"
+#include "schema/protocol/story.h"
 #include "storylog/admin_types.h"
 
 namespace storylog {

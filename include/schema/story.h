@@ -1,0 +1,2 @@
+// Forwards the former path until no branch uses it.
+#include "schema/protocol/story.h"
