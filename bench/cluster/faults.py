@@ -8,15 +8,18 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
-from host import PORTS, Host
-from servers import erase_server, start_servers
+from host import NODE_ROLES, PORTS, Host
+from servers import erase_server, restart_server, start_servers
 
 SELECTION_SECONDS = 3
 MAX_CLOCK_OFFSET_SECONDS = 0.005
 MAX_CLOCK_DRIFT_PPM = 50
 CLOCK_STEPS_SECONDS = (5, -5, 30)
 ADJ_FREQUENCY = 2
+RESTART_INTERVAL_SECONDS = 4
+RESTARTED_HOSTS_PER_ROLE = 3
 
 
 def step_clock(seconds: float) -> None:
@@ -89,10 +92,23 @@ def pause_etcd_leader(host: Host, options: argparse.Namespace) -> None:
         pause_process(host, "etcd", options.pause_seconds)
 
 
+def restart_hosts_in_turn(host: Host, _options: argparse.Namespace) -> None:
+    """Restarts the nodes of each role's first hosts gracefully, one host at a time, as an upgrade does."""
+    names = list(dict.fromkeys(name for role in NODE_ROLES for name in host.hosts[role][:RESTARTED_HOSTS_PER_ROLE]))
+    if host.name not in names:
+        return
+    time.sleep(names.index(host.name) * RESTART_INTERVAL_SECONDS)
+    status = host.run_storylog("status", "--wait=2s", check=False)
+    print(f"restarting the nodes of {host.name}; the cluster's problems: {status.get('problems', status)}", flush=True)
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda role: restart_server(host, role), NODE_ROLES))
+
+
 FAULTS: dict[str, Callable[[Host, argparse.Namespace], None]] = {
     "step-clocks": step_clocks,
     "pause-keeper": pause_keeper,
     "erase-keeper": erase_keeper,
     "kill-merger": kill_merger,
     "pause-etcd-leader": pause_etcd_leader,
+    "rolling-restart": restart_hosts_in_turn,
 }

@@ -5,6 +5,7 @@ import select
 import shutil
 import signal
 import time
+from pathlib import Path
 
 from host import NODE_ROLES, PORTS, ROLES, SERVER_ROLES, Host
 
@@ -102,12 +103,24 @@ def wait_until_healthy(host: Host) -> None:
         time.sleep(0.5)
 
 
-def erase_server(host: Host, role: str) -> None:
-    """Kills the process of `role`, and deletes its data."""
+def stop_server(host: Host, role: str, signal_number: signal.Signals) -> None:
     if pid := host.find_process(role):
         with os.fdopen(os.pidfd_open(pid), "rb", buffering=0) as process:
-            host.send_signal(role, signal.SIGKILL)
+            host.send_signal(role, signal_number)
             select.select([process], [], [])  # Its ports are in use until all of its threads have ended.
+
+
+def restart_server(host: Host, role: str) -> None:
+    """Stops the running process of `role` gracefully, and starts it again with the same settings."""
+    if pid := host.find_process(role):
+        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+        stop_server(host, role, signal.SIGTERM)
+        host.start_process(role, command)
+
+
+def erase_server(host: Host, role: str) -> None:
+    """Kills the process of `role`, and deletes its data."""
+    stop_server(host, role, signal.SIGKILL)
     shutil.rmtree(host.data_directory / role, ignore_errors=True)
 
 
