@@ -142,6 +142,8 @@ Someone other than its author read each of the first three changes.
 | `lease_checks.py` accepts a status without its payload if `complete` is false | `claims.md` permits exactly that. Other bytes still fail |
 | The test of stalled HTTP reads sets `http.idle_timeout` to a day | The default closed the reads once a starved run exceeded 60 s. The assertions are the same |
 | The runbook's `claims list` has a timeout of 60 s instead of 10 s | Looser in time, like the file's other calls. It now fails on an error, which it took for an empty list |
+| `AFastClaimAndASlowActivationNeedOneEpoch` is no longer an expected failure | Stricter |
+| `FailoverLatencyTest.LeaderThatOnlyClientsReach` allows 150 ms instead of 230 | Stricter |
 | `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Not reviewed. The assertions are the same, and a slow disk no longer prevents their precondition |
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
 | The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |

@@ -10,7 +10,6 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
 ## Expiry and id reuse
@@ -335,6 +334,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
+- [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 
 ## Interfaces, administration and tests
 

@@ -1,4 +1,4 @@
-# A slow etcd stalls a failover (open)
+# A slow etcd stalls a failover
 
 **Found by** an independent tester of the promises. 0.3.0 has it too.
 
@@ -23,9 +23,10 @@ A timeout of the activation that grows with the claim's duration was tried, and 
 **Second fix.** The etcd client's timeout is twice the longest latency of the last 30 s, from 3 to 20 s. It keeps one request open after its timeout, because only a
 reply tells a slow etcd from one that is down, so an outage is still reported after 3 s. The claim waits for the client, and later steps get three times the claim's duration.
 
-**Still open.** A fast claim that a slow activation follows is abandoned after 2 s.
+**Third fix.** A fast claim that a slow activation followed was still abandoned after 2 s, although the activation then committed and left an epoch without a leader.
+The timeout had two jobs. After it, the candidate now only stops voting against the others, and keeps waiting. Their claims swap the same revision and were sent later, so they usually fail.
 
-**Tests.** `SlowMetadataTest` with transactions of 2.5 and 7 s, and `GatewayLoadTest.RequestsSucceedWhileEveryReplyTakesSevenSeconds`. The restart of all keepers has no test.
+**Tests.** `SlowMetadataTest` with transactions of 2.5 and 7 s and with a fast claim before one of 4 s, and `GatewayLoadTest.RequestsSucceedWhileEveryReplyTakesSevenSeconds`. The restart of all keepers has no test.
 
 **Before the second fix**, on real processes behind a proxy that delayed every reply of etcd, a killed leader stopped appends for about two delays. No acknowledged event was lost.
 

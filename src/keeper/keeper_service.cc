@@ -210,7 +210,9 @@ bool KeeperService::must_remove_replicas() const {
 
 bool KeeperService::is_cpu_saturated() const {
   constexpr double kSaturatedUtilization = 0.8;
-  return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
+  // A keeper spends spare CPU time on a shorter tick, which it would give up under more load.
+  const double load_factor = context_.tick_selector.compute_load_factor();
+  return load_factor * resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
 }
 
 bool KeeperService::update_excess_holders() {

@@ -31,6 +31,7 @@ class KeeperService final : public StateMachineHost {
   DiskReserve get_disk_reserve() const override { return resource_monitor_.get_disk_reserve(); }
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
+  double get_stolen_cpu_share() const override { return resource_monitor_.get_cpu_meter().get_stolen_share(); }
 
  private:
   // `get_partition` maps a request to its PartitionId.

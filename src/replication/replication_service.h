@@ -33,6 +33,8 @@ class StateMachineHost {
   virtual uint64_t get_max_catch_up_bytes_per_second() const { return UINT64_MAX; }
   // Returns whether the keeper's CPU load explains a high latency.
   virtual bool is_cpu_saturated() const { return false; }
+  // Returns the recent share of time in which a hypervisor did not run the machine's CPUs.
+  virtual double get_stolen_cpu_share() const { return 0; }
 };
 
 // Runs all replicas of one keeper: recovers the WAL, follows the keeper's assignments, replicates and fails over.

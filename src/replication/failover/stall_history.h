@@ -33,6 +33,9 @@ class StallHistory {
     recurring_peak_.add_sample(std::min(stall_delay_, earlier_peak_.get_value(now)), now);
   }
 
+  // Gives the longest timeout for the next seconds, without counting as a stall.
+  void record_cpu_shortage(MonotonicTime now) { recent_peak_.add_sample(max_timeout_, now); }
+
   // `latency` is a further delay that applies now.
   Duration get_silence_timeout(MonotonicTime now, Duration latency = {}) const {
     if (now < observation_end_) return max_timeout_;
