@@ -26,7 +26,9 @@ constexpr Duration kKeeperPollInterval = 300us;
 // Keepers and mergers are many, and neither appends nor failovers depend on their watches.
 EtcdOptions make_etcd_options(const ServerOptions& options) {
   EtcdOptions etcd_options = options.etcd;
-  if (options.node.role != NodeRole::kCoordinator) etcd_options.watch_probe_interval = 10s;
+  if (options.node.role == NodeRole::kCoordinator) return etcd_options;
+  etcd_options.watch_probe_interval = 10s;
+  etcd_options.mirror_probe_interval = 250ms;
   return etcd_options;
 }
 

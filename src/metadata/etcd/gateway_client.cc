@@ -30,7 +30,6 @@ constexpr Duration kAuthenticationRetryDelay = 1s;
 constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
-constexpr Duration kUrgentProbeInterval = 50ms;
 constexpr Duration kElectionProbeRetryDelay = 15ms;
 constexpr Duration kFailureLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
@@ -242,7 +241,7 @@ void GatewayClient::add_observer(const std::shared_ptr<MemberObserver>& observer
   std::erase_if(observers_, [](const auto& entry) { return entry.expired(); });
   observers_.push_back(observer);
   if (observer->is_urgent && members_.size() > 1 && !observer_timer_)
-    observer_timer_.emplace(runtime_, kUrgentProbeInterval, [this] { probe_used_members(); });
+    observer_timer_.emplace(runtime_, options_.mirror_probe_interval, [this] { probe_used_members(); });
 }
 
 void GatewayClient::probe_used_members() {
