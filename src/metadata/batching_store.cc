@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kBatchDelay = 20ms;        // Applies only while another batch is pending.
 constexpr size_t kMaxPendingBatchCount = 16;  // Of transactions, and of reads.
+// A transaction that found a batch pending shows that callers are concurrent, so it waits this long for others.
+constexpr Duration kMinBatchDelay = 10ms;
 constexpr Duration kQueueTimeout = 1s;
 
 // Lets queued requests share the error of `batch`. During an outage, each would otherwise wait for the timeouts of all
@@ -105,12 +107,17 @@ void BatchingStore::resolve_conflicts(std::vector<Request> batch) {
 
 void BatchingStore::finish_batch(std::vector<Request> batch, const Result<std::optional<Revision>>& result) {
   if (!result) take_expired_entries(queued_requests_, runtime_.get_monotonic_time(), batch);
+  // A callback's next transaction is not concurrent with this batch.
+  const bool is_idle = --pending_batch_count_ == 0;
+  if (!queued_requests_.empty() && (is_idle || !batch_timer_->is_pending())) {
+    const Duration age = runtime_.get_monotonic_time() - queued_requests_.front().queue_time;
+    batch_timer_->start(std::max(kMinBatchDelay - age, 0ns), [this] { send_queued_requests(); });
+  }
   const auto observer = scope_.create_observer();
   for (const Request& request : batch) {
     request.callback(result);
     if (observer.expired()) return;
   }
-  if (--pending_batch_count_ == 0 || !batch_timer_->is_pending()) send_queued_requests();
 }
 
 void BatchingStore::get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) {

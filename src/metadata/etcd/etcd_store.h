@@ -16,7 +16,7 @@ struct EtcdOptions {
   TlsOptions tls;
   std::string user;
   std::string password_file;
-  Duration watch_probe_interval = 2s;  // Between checks that the member of a watch still responds.
+  Duration watch_probe_interval = 2s;     // Between checks that the member of a watch still responds.
   Duration mirror_probe_interval = 50ms;  // The same while a watch covers all keys, as that of a mirror does.
 
   std::vector<Setting> list_settings();

@@ -41,6 +41,29 @@ TEST_F(BatchingStoreTest, CommitsConcurrentTransactionsInFullBatches) {
   }
 }
 
+TEST_F(BatchingStoreTest, CombinesIndependentTransactionsOfAFastStore) {
+  simulator_.get_metadata().get_faults().transaction_delay = 2ms;
+  std::set<Revision> revisions;
+  for (int index = 0; index < 400; ++index) {
+    store_.commit_transaction({{}, {{std::to_string(index), ""}}},
+                              [&](const Result<std::optional<Revision>>& revision) { revisions.insert(**revision); });
+    simulator_.run_for(1ms);
+  }
+  EXPECT_LE(revisions.size(), 41U);
+}
+
+TEST_F(BatchingStoreTest, DoesNotDelayASingleCaller) {
+  simulator_.get_metadata().get_faults().transaction_delay = 2ms;
+  int commit_count = 0;
+  std::function<void()> commit_next = [&] {
+    store_.commit_transaction({{}, {{"key", ""}}}, [&](const Result<std::optional<Revision>>& /*revision*/) {
+      if (++commit_count < 100) commit_next();
+    });
+  };
+  commit_next();
+  EXPECT_TRUE(simulator_.run_until([&] { return commit_count == 100; }, 800ms));
+}
+
 TEST_F(BatchingStoreTest, FailedConditionAffectsOnlyItsOwnTransaction) {
   simulator_.get_metadata().put_key("existing", "old");
   const std::vector<std::optional<Revision>> revisions = create_keys({"first", "a", "existing", "b"});
