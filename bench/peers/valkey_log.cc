@@ -105,8 +105,9 @@ class SubscriberConnection final : public ValkeyConnection {
                        MessageLog::MessageHandler on_message)
       : ValkeyConnection(runtime, address), story_(std::move(story)), on_message_(std::move(on_message)) {}
 
+  // A follower gets one reply in each iteration of a busy event loop, so a small count would limit its rate.
   void read_messages(std::string_view last_id) {
-    send_command({"XREAD", "COUNT", "1024", "BLOCK", "0", "STREAMS", story_, last_id}, [this](const Reply& reply) {
+    send_command({"XREAD", "COUNT", "65536", "BLOCK", "0", "STREAMS", story_, last_id}, [this](const Reply& reply) {
       // The stream's name precedes an id, a field name and a value for each entry.
       for (size_t index = 1; index < reply.size(); index += 3)
         on_message_(parse_entry_id(reply[index]), reply.at(index + 2));
