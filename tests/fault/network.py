@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import itertools
 import os
+import re
 import subprocess
 
 CLONE_NEWNET = 0x40000000
@@ -65,15 +66,32 @@ class PrivateNetwork:
             *(link for link in itertools.product(keepers, keepers) if (link[0] in names) != (link[1] in names))
         )
 
-    def keep_cut_off(self, names):
-        """Cuts the nodes `names` off from all others, but not from clients. Requires that all nodes are attached."""
+    def keep_cut_off(self, names, drops_replies=False):
+        """Cuts the nodes `names` off from all others, but not from clients. Requires that all nodes are attached.
+
+        Without `drops_replies`, the accepting side of a connection still sends until it lacks too many ACKs.
+        """
         ports = {name: int(get_port(self.cluster, name)) for name in self.cluster.group_ids}
-        return self.keep_packets_dropped(
+        matches = [
             f"meta skgid {group_id} tcp dport {port}-{port + 1}"
             for source, group_id in self.cluster.group_ids.items()
             for destination, port in ports.items()
             if (source in names) != (destination in names)
+        ]
+        if drops_replies:
+            port_pairs = ", ".join(f"{remote} . {local}" for local, remote in self.list_crossing_connections(names))
+            matches.append(f"tcp sport . tcp dport {{ {port_pairs} }}")
+        return self.keep_packets_dropped(matches)
+
+    def list_crossing_connections(self, names):
+        """Returns the local and the remote port of each connection that one of `names` and another node share."""
+        nodes = self.cluster.list_nodes()
+        sides_by_pid = {node["pid"]: node["name"] in names for node in nodes}
+        sockets = re.findall(
+            r":(\d+) +\S+:(\d+) +users:.*?pid=(\d+)", subprocess.check_output(["ss", "-tnp"], text=True)
         )
+        sides = {(local, remote): sides_by_pid[int(pid)] for local, remote, pid in sockets if int(pid) in sides_by_pid}
+        return [(local, remote) for (local, remote), side in sides.items() if sides.get((remote, local), side) != side]
 
     def keep_client_link_broken(self, name):
         """Drops what the processes with CLIENT_GROUP_ID send to a node."""

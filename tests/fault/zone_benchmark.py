@@ -19,7 +19,7 @@ from support.cli import STORYLOG_BINARY
 from support.cluster import run_cluster
 from support.waiting import wait_until
 
-FAULTS = ["none", "kill", "pause", "cut_off"]
+FAULTS = ["none", "kill", "pause", "cut_off", "cut_both_ways"]
 WARMUP_SECONDS = 12  # Until the stories have merged events, so that new ids need the id index.
 FAULT_SECONDS = 8
 TRIAL_SECONDS = 22
@@ -42,8 +42,8 @@ def keep_signalled(cluster, names, signal_number):
 
 def keep_fault(cluster, network, fault):
     names = cluster.list_zone_nodes(cluster.get_node(wait_until(cluster.find_etcd_leader))["zone"])
-    if fault == "cut_off":
-        return network.keep_cut_off(names)
+    if fault in ("cut_off", "cut_both_ways"):
+        return network.keep_cut_off(names, drops_replies=fault == "cut_both_ways")
     if fault == "none":
         return contextlib.nullcontext()
     return keep_signalled(cluster, names, signal.SIGKILL if fault == "kill" else signal.SIGSTOP)
