@@ -68,6 +68,28 @@ Wrong guesses:
 
 Fewer probes or heartbeats would lower the idle cost, but both set how long a failover takes.
 
+## The cost of each request
+
+Three members on an idle 32-core virtual machine, with TLS, got 40 requests a second of each kind for 5 s. One run; a busy machine gave the same to within 0.7 ms.
+
+| Request | CPU time of all members, ms | Median latency, ms |
+|---|---|---|
+| A probe, which one member answers from its own state | 1.8 | 1.8 |
+| A guarded read with a read index | 3.4 | 2.9 |
+| A guarded read through the Raft log | 5.3 | 3.6 |
+| A write | 5.0 | 3.3 |
+
+The idle cluster's 0.37 cores were heartbeats (0.13), 97 probes a second (0.17) and 18 transactions (0.09). **Reading through the log costs it about 0.02 cores,** so the
+rollback guard stays as it is. None of this grows with the load: at 180,000 events/s on separate machines, a member's process used 0.11 cores.
+
+| Change | Result, one run each on a busy machine |
+|---|---|
+| A merger probes for its mirror every 250 ms instead of 50 | Idle: from 111-113 to 80 probes a second, and from 0.28-0.29 to 0.25 cores |
+| A transaction that finds another one pending waits 10 ms for more. Before, batches formed only while etcd was slow | 200 new stories a second: from 711 to 341 and 580 transactions a second, and from 1.9 to 1.2 and 1.5 cores. A single caller does not wait |
+| Coordinators probe only while they have requests | Not built. It would save 0.1 cores in all, and delay creations by up to 150 ms more when another coordinator's member fails |
+
+Half of the remaining requests of a creation are mergers' first reads of the story's catalog key.
+
 ## Memory
 
 In a 30-minute run, memory was still rising on keepers and etcd. No leak was found.

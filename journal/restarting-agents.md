@@ -31,3 +31,14 @@ agents read one story with different filters.
 
 At first every queued reply restarted the client's timeout. A read of an object that fails slowly, on a merger whose other archive reads succeed, would then
 have been retried forever. This was found by reading the code. Only the first attempt at each merger now restarts the timeout.
+
+## Beside a campaign start
+
+The `campaign` scenario of `bench/run_scenarios.py` doubles the rate to 100,000 events/s onto 2,000 new stories within 2 s, while 2,000 new clients replay 15 s of a story each.
+
+On an idle 32-core machine, two runs had no failed append. The p99 of a first append was 365 and 508 ms, that of time-to-final 274 and 549 ms, and the last agent had its story after 470 and 999 ms.
+**The goals of 250 and 50 ms are not met.** The agents are not the main cause: the worst seconds also came after they had finished. A story takes two transactions and two waits for mirrors, etcd used 1.3 cores
+and waited for 0.9 more, and the keepers ran 61-82% busy without a tick. These runs precede the [batching of transactions](etcd-load.md#the-cost-of-each-request).
+
+A paused coordinator delays one replay of each client by 25-29 ms, also if it is the only one or the story has a retention. A keeper then confirms the layout, and later replays
+take their usual 2-4 ms. It was 501 ms, and then 21 ms each.

@@ -1,0 +1,56 @@
+# The slowest failovers
+
+**Problem.** Four of nine [failovers](fast-failover.md#one-cluster-at-a-time) and one of three [zone cuts](zones.md#time-to-final) missed their goals, and a control
+without a fault froze for 238 ms. On 81 two-core keepers, 65 s without a fault had 15 new epochs, where 0.4.0 had none.
+
+No rule of the protocol changed: its model lets any keeper claim at any time, and any attempt wait for any time.
+
+## Method
+
+A preloaded library logged each sync, write and event-loop iteration above 20 ms. Side processes timed a sleep and an `fdatasync`, and read the kernel's TCP counters.
+A temporary patch logged slow commits, id lookups, queues, round trips and late sends. Keepers now log the duration of each step of a new epoch. The load was
+50,000 events/s from 1,000 writers on an idle 32-core AMD EPYC virtual machine.
+
+A change of epoch takes 11 to 20 ms after its probe. A typical one has `claim=4ms fence=0ms fetch=0ms carry_over=2ms record=1ms activate=4ms`. The rest was elsewhere:
+
+| Symptom | Cause | Change | Its own gain |
+|---|---|---|---|
+| A pause or cut took over 200 ms in 6 of 13 traces | The silence timeout was at its maximum. A loop that is 80% busy counted as saturated, but the [tick](tick-by-utilization.md) fills a loop to 85-92% on purpose | Saturation is judged at the tick of the balancer, and is no stall | See the figures; the trace did not record which rule had applied |
+| After a cut, events were final 70-90 ms after their acknowledgements | The old leader sends an idle reader its last progress up to 80 ms late, which restarted the hedge delay | The update's unusual age is subtracted from that delay | 195 and 225 ms before, 132-133 after |
+| On small machines, a freeze of 76 ms delayed appends by 303 ms | A writer's window fell to 4 KiB at each new epoch, so 200 events/s needed three more round trips | It keeps up to 32 KiB | Calculated, not measured alone |
+| Claims ended up to 200 ms after etcd's election | etcd never answers a write that went to the old leader. Hedges come after 100, 300, 600 and 1,000 ms | A hedge comes with a linearizable read, which etcd fails as soon as it has a new leader | From the election to the new epochs: up to 203 ms before, and up to 55 after |
+| An election began 510-1,030 ms after a zone's cut | The benchmark drops only what the connecting side sends. etcd's leader sends heartbeats on accepted connections, until TCP lacks too many ACKs. Meanwhile one follower refuses the other's pre-vote | None is possible in storylog. `cut_both_ways` is a complete cut | 382-491 ms for that one, on a busy machine |
+
+## Stalls without a fault
+
+**Both guesses were wrong:** no trace had a retransmission timeout or a fixed timer behind a stall. The 225-228 ms of the runs with a fault are the full `failover_timeout` and one change of epoch.
+The slowest episodes without a fault, in five minutes of single clusters, were:
+
+| Cause | Episodes | Longest time-to-final, ms |
+|---|---|---|
+| The load generator's four threads were saturated: it sent up to 59 ms late | 3 | 125, 154, 286 (a freeze of 192) |
+| The shared disk stalled for 34-60 ms, also for an unrelated process | 3 | 108, 132, 162 |
+| Requests waited 45-80 ms before a keeper decided them, while its commits and iterations were fast | 4 | 63, 73, 85, 109 |
+| A leader's return, 5 s after a restart | 1 or more in each such run | 91-110 |
+
+The third row is the price of running a keeper up to 85% busy without a tick. The benchmark now uses six threads.
+
+## Needless failovers
+
+The small machines stop for 60 ms about once in 200 s. The old rule forgot a delay within seconds, and ignored those under 50 ms. A model with such stalls, whose frequency
+falls with the square of their length, gave these needless failovers per partition and hour:
+
+| Rule | In the first 90 s | In the first hour | Timeout on a machine with a hundredth of the stalls |
+|---|---|---|---|
+| A fixed 200 ms, as in 0.4.0 | 1.5 | 1.6 | 200 ms |
+| Twice the peak of 4 s, and a doubling hold after 50 ms | 6.7 | 6.8 | 75 ms |
+| Five times the second-largest delay of 2 minutes | 5.2 | 3.2 | 75 ms |
+| Eight times its excess over 10 ms (chosen; it replaces the hold) | 3.8 | 1.9 | 75 ms |
+
+No history helps before the first stalls. The hypervisor's stolen time does, and was 2-30% on those machines, so above 2% a keeper uses the whole `failover_timeout`.
+**The price:** a pause on such a machine costs 270-380 ms, as five of eight traces showed on a host that withheld much CPU time. The other three took 800-950 ms.
+
+## Figures
+
+In the traces with the larger window, a killed leader gave a longest time-to-final of 61 to 96 ms in all eight cases. A cut or a pause gave 133 and 137 ms where the
+silence timeout was short, and 234 to 264 ms in the four other cases, which led to the first change above.
