@@ -50,6 +50,16 @@ falls with the square of their length, gave these needless failovers per partiti
 No history helps before the first stalls. The hypervisor's stolen time does, and was 2-30% on those machines, so above 2% a keeper uses the whole `failover_timeout`.
 **The price:** a pause on such a machine costs 270-380 ms, as five of eight traces showed on a host that withheld much CPU time. The other three took 800-950 ms.
 
+On 81 keepers whose hosts withheld 0.15-0.22 cores at the median and 1.3 at most, 65 s without a fault then had 48 and 38 new epochs, and 12 with 0.4.0. Their logs show two kinds:
+
+| In about 65 s | Two runs with these rules | 0.4.0 |
+|---|---|---|
+| Failovers: epochs that exclude a keeper. Each is followed by one or two more | 9, 6 | 5 |
+| Replicas that the balancer moved to another keeper | 18, 10 | 0 |
+
+So most of the difference is the balancer, which now relieves saturated keepers. The remaining failovers are of the same order as with a fixed 200 ms, and these machines stop for up to 600 ms.
+Three runs cannot show whether 9 and 6 exceed 5. A timeout above `failover_timeout` would avoid some, but a stall that long costs more than the failover.
+
 ## Figures
 
 In the traces with the larger window, a killed leader gave a longest time-to-final of 61 to 96 ms in all eight cases. A cut or a pause gave 133 and 137 ms where the
