@@ -60,7 +60,8 @@ One thread decoded 240,000 renewals of 6,000 claims and applied them to a table,
 In the simulator, which counts no CPU time, renewals of those 6,000 claims resume within 1 s of a leader's power loss or of a split.
 
 The example in [Jobs on Slurm](../docs/user/slurm.md) ran on one node of Debian's Slurm 22.05 without cgroups. An array that was submitted twice ran each trial once. A cancelled job released its claim,
-and its resubmission won. A job kept its lease and all 250 events through 35 s without the cluster, after which a second job lost the claim. A node's failure and the epilog were not tried there.
+and its resubmission won. A job kept its lease and all 250 events through 35 s without the cluster, after which a second job lost the claim. In a second trial, the epilog stored all 100 spooled
+events of a job that SIGKILL had ended. After `slurmd` and all of a job's processes were killed, its claim expired, and a resubmission finished it with generation 2.
 
 ## Wrong guesses
 

@@ -9,7 +9,6 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
-- [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 - [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator did not learn of a retired story from its peers
 - [keeper-relays-unconfirmed-reply](keeper-relays-unconfirmed-reply.md): A keeper relayed the reply of a coordinator that was cut off
@@ -76,6 +75,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [recovery-frees-claims](recovery-frees-claims.md): A recovery freed the claims of a split story
 - [recovery-gap-frees-claims](recovery-gap-frees-claims.md): A gap in a recovered catalog freed claims
 - [release-by-command-reported-as-loss](release-by-command-reported-as-loss.md): `storylog run` reports its command's release as a lost lease
+- [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [renewal-needs-merger-after-accept-loss](renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded

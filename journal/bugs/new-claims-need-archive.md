@@ -1,4 +1,4 @@
-# New claims need the archive after an accepted loss (open)
+# New claims need the archive after an accepted loss
 
 **Found by** an independent tester of the reads. It is a regression of [the search for claims without first steps](claim-without-first-steps.md).
 
@@ -7,7 +7,7 @@ were `UNAVAILABLE` while the archive was unmounted. They succeeded when it retur
 
 **Cause.** A search that finds no step scans all retained lost ranges, and their surviving events are only in the archive. A session reuses a scan only for 1 s and 20 times its duration.
 
-**Not fixed.** Without the scan, a new claim cannot be distinguished from a finished one whose only surviving steps lie in that range. A refusal is better than a second
+**First analysis.** Without the scan, a new claim cannot be distinguished from a finished one whose only surviving steps lie in that range. A refusal is better than a second
 winner, so the earlier fix stays. These options were analysed, and none was built:
 
 | Option | Obstacle |
@@ -16,6 +16,10 @@ winner, so the earlier fix stays. These options were analysed, and none was buil
 | Mergers index the claims of each lost range | It is sound, but needs a new file format and request |
 | Keep lost ranges in the merged tier | Their size on the mergers' disks has no bound, and archived ones would have to be fetched |
 
-**Since 0.5.0** the client scans nothing. The story's first claim call after the acceptance makes its leader replay all claim events once, which still needs the archive. Later calls do not.
+**Fix.** Since 0.5.0 the client scans nothing, and the leader replays all claim events once after an acceptance or an upgrade. It first did so at the story's first claim call, which
+could come months later, in an outage of the archive. It now does so at once, one story at a time in each partition. A load that ran the leases would have let them expire while the operator
+still upgrades the jobs' clients, so they stay paused until the first call.
 
-**Test.** `ArchivedLostRangeTest.KnownIssueNewClaimSucceedsWithoutTheArchive`. It also checks that the refused call leaves the claim free.
+The archive must be up once after the upgrade or acceptance. Until then the claims' only record is unreadable, and `UNAVAILABLE` is the right answer, as for a replay.
+
+**Tests.** `ArchivedLostRangeTest.NewClaimSucceedsWithoutTheArchive`, `LoadNeedsNoCallAndLeasesWaitForTheFirst` and `LoadWithoutACallIsRepeatedAfterAnOutageOfTheMergers`.

@@ -29,5 +29,8 @@ stay readable for it until the mergers delete them.
 The request also makes a leader load a table that no call needs; otherwise an abandoned claim would keep its story's files for ever. It waits for no commit, because a partition with full
 disks must not keep the mergers from freeing space.
 
+A story that awaits `accept-loss` is not covered. Its shard has no `open_from`, so it would keep all of its files for as long as no operator acts, and the acceptance already permits claims
+to be won again.
+
 **Tests.** `test_claim_outlasts_the_retention_while_its_lease_is_paused`, `ClaimOutlastsTheRetentionAndALeaderWhileItsLeaseIsPaused`,
 `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger`, `MergersKeepTheEventsOfATableThatCannotBeLoaded` and `AbandonedClaimDoesNotKeepExpiredFiles`.

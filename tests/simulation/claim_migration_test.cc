@@ -100,6 +100,31 @@ TEST_F(ClaimMigrationTest, EveryClaimKeepsItsState) {
   EXPECT_EQ(run_call({.claim_id = "stale"}).claim.value().record.generation, 1);
 }
 
+TEST_F(ClaimMigrationTest, LoadNeedsNoCallAndLeasesWaitForTheFirst) {
+  create_story();
+  append_update("job", "renew", R"(,"lease":"30s")");
+  remove_claim_summary();
+  simulator.run_for(10s);
+  ASSERT_EQ(replay_events({.kinds = {std::string(kClaimRenewalKind)}}).size(), 1);  // The checkpoint.
+  kill_leader();
+  simulator.run_for(2min);
+  EXPECT_EQ(get_state("job"), ClaimState::kHeld);
+  simulator.run_for(31s);
+  EXPECT_EQ(get_state("job"), ClaimState::kExpired);
+}
+
+TEST_F(ClaimMigrationTest, LoadWithoutACallIsRepeatedAfterAnOutageOfTheMergers) {
+  create_story();
+  append_update("job", "renew", R"(,"lease":"30s")");
+  simulator.run_for(10s);
+  isolate_mergers();
+  remove_claim_summary();
+  simulator.run_for(3min);
+  simulator.get_network().heal_all();
+  simulator.run_for(1min);
+  EXPECT_EQ(replay_events({.kinds = {std::string(kClaimRenewalKind)}}).size(), 1);
+}
+
 TEST_F(ClaimMigrationTest, InterruptedLoadIsRepeated) {
   constexpr int kClaimCount = 1500;
   create_story();

@@ -1,6 +1,5 @@
 // An operator's acceptance applies to the losses before it, and to no later one.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
@@ -365,7 +364,7 @@ class ArchivedLostRangeTest : public SurvivingStepTest {
 };
 
 // See journal/bugs/new-claims-need-archive.md.
-TEST_F(ArchivedLostRangeTest, KnownIssueNewClaimSucceedsWithoutTheArchive) {
+TEST_F(ArchivedLostRangeTest, NewClaimSucceedsWithoutTheArchive) {
   ASSERT_NO_FATAL_FAILURE(store_claims(ClaimAction::kFinish));
   ASSERT_NO_FATAL_FAILURE(accept_loss_of_log());
   simulator_.run_for(5min);  // The lost range is then only in the archive.
@@ -375,11 +374,8 @@ TEST_F(ArchivedLostRangeTest, KnownIssueNewClaimSucceedsWithoutTheArchive) {
   }
   simulator_.get_object_store().set_error_probability(1);
   const ClaimResult take = run_claim("new", "second");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(take.has_value()), "take.has_value()");
-  EXPECT_TRUE(take || take.error().code == ErrorCode::kUnavailable) << take.error().message;
-  simulator_.get_object_store().set_error_probability(0);
-  const ClaimResult retry = run_claim("new", "third");
-  EXPECT_TRUE(retry && retry->won);
+  ASSERT_TRUE(take) << take.error().message;
+  EXPECT_TRUE(take->won);
 }
 
 // The story has kHeldCount claims before a lost range with many other claims.

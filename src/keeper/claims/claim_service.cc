@@ -261,6 +261,21 @@ void ClaimService::reject_waiting_requests(const Rejection& rejection) {
 
 void ClaimService::handle_loss_change(ShardId shard) {
   if (Story* story = find_open_story(shard)) story->store->handle_loss_change();
+  full_loads_.reset_delay();
+}
+
+void ClaimService::advance_background_load() {
+  if (const Story* story = background_shard_ ? find_open_story(*background_shard_) : nullptr) {
+    if (story->store->is_loading()) return;
+    if (!story->store->is_requested()) stories_.erase(*background_shard_);
+  }
+  const MonotonicTime now = leader_.partition.keeper.node.runtime.get_monotonic_time();
+  background_shard_ = full_loads_.take_shard(leader_.partition.state, now);
+  const ShardRecord* record = background_shard_ ? leader_.proposer.find_shard(*background_shard_) : nullptr;
+  if (record == nullptr || !record->is_open() || record->claims) return;
+  ClaimStore& store = *open_story(*background_shard_).store;
+  store.start_needed_load(/*is_change=*/true);
+  if (store.is_loading()) full_loads_.record_load();
 }
 
 void ClaimService::run_maintenance() {
@@ -276,6 +291,7 @@ void ClaimService::run_maintenance() {
     reply = replies_by_deadline_.erase(reply);
   }
   remove_ended_stories();
+  advance_background_load();
   for (const auto& [shard, story] : stories_) {
     if (!story.is_idle()) resume_story(shard);
   }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "keeper/claims/claim_call.h"
+#include "keeper/claims/full_load_queue.h"
 
 namespace storylog::keeper {
 
@@ -82,6 +83,8 @@ class ClaimService {
   bool try_finish_listing(Story& story, std::list<WaitingListing>::iterator listing);
   void remove_ended_stories();
   void reject_story(Story& story, const Rejection& rejection, bool waits_for_commit);
+  // Runs one full load at a time before any call needs it, so that a later outage of the archive delays no call.
+  void advance_background_load();
   void evict_tables();
 
   const ClaimLeader leader_;
@@ -92,6 +95,8 @@ class ClaimService {
   std::map<CallKey, ChangeClaimReply> replies_;
   std::multimap<Timestamp, std::map<CallKey, ChangeClaimReply>::iterator> replies_by_deadline_;
   size_t table_bytes_ = 0;  // This partition's part of ClaimContext::table_bytes.
+  FullLoadQueue full_loads_;
+  std::optional<ShardId> background_shard_;  // Its full load may be running.
   MonotonicTime next_store_maintenance_time_;
   CallbackScope scope_;
 };

@@ -58,13 +58,18 @@ bool ClaimStore::is_loss_accepted(const LoadedClaims& claims) const {
   return is_known && !claims.has_unreadable_range && claims.lost_through <= record.accepted_loss_through;
 }
 
-Result<void> ClaimStore::require_table(bool is_change) {
+void ClaimStore::start_needed_load(bool is_change) {
   required_time_ = leader_.partition.keeper.node.runtime.get_monotonic_time();
   if (state_ == State::kReadOnly && can_start_migration() &&
       (!may_migrate_ || required_time_ - load_end_time_ > kReadOnlyLifetime))
     discard_table();
   const bool is_full = !get_record().claims;
   if (state_ == State::kUnloaded && (!is_change || !is_full || can_start_migration())) start_load(is_full);
+}
+
+Result<void> ClaimStore::require_table(bool is_change) {
+  is_requested_ = true;
+  start_needed_load(is_change);
   update_lease_clock();
   const ShardRecord& record = get_record();
   if (is_change) {
@@ -211,7 +216,8 @@ void ClaimStore::continue_migration() {
 }
 
 void ClaimStore::update_lease_clock() {
-  const bool can_renew = state_ == State::kReady && find_unaccepted_loss() == Timestamp() && check_storage();
+  const bool can_renew =
+      is_requested_ && state_ == State::kReady && find_unaccepted_loss() == Timestamp() && check_storage();
   const bool must_stop = !can_renew && summary_.open_from;
   if (is_full_load_ || summary_.is_lease_clock_stopped == must_stop) return;
   summary_.set_lease_clock_stopped(must_stop, lease_clock_.advance_clock());

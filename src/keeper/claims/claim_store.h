@@ -32,6 +32,9 @@ class ClaimStore {
   // Returns a layout with only this shard, which has every claim event of this release.
   StoryLayout make_layout() const;
 
+  // Unlike require_table, it leaves the leases paused after a full load, since their owners may not be running yet.
+  void start_needed_load(bool is_change);
+  bool is_requested() const { return is_requested_; }
   // Starts a load if necessary. Unless the table is usable, returns why not: kDataLoss if that needs an operator.
   Result<void> require_table(bool is_change);
   // Returns a number that changes whenever the table is discarded, with its pending takes.
@@ -118,8 +121,9 @@ class ClaimStore {
   bool may_migrate_ = false;           // can_start_migration held at the start of the full load.
   bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
   bool has_deleted_events_ = false;    // The last attempt to load failed with kExpired.
+  bool is_requested_ = false;          // require_table has been called.
   MonotonicTime load_end_time_;
-  MonotonicTime required_time_;     // Of the last require_table call.
+  MonotonicTime required_time_;     // Of the last start_needed_load call.
   std::string delay_cause_;         // The last failure of the load or migration.
   bool is_reporting_loss_ = false;  // That failure is kDataLoss, and `on_change_` is running for it.
   LruCache<std::string, ClaimRecord> cached_records_{kCachedRecordCount};
