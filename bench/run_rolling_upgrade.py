@@ -43,13 +43,13 @@ def roll_cluster(cluster: LocalCluster, start_seconds: float, by_node: bool) -> 
 
 
 def report_results(records: list[dict[str, Any]], steps: list[tuple[int, str]], limit_ms: int) -> int:
-    freezes_ms = [record["worst_freeze_us"] // 1000 for record in records if "second" in record]
-    if steps[-1][0] > len(freezes_ms):
-        sys.exit(f"the upgrade took {steps[-1][0]} s, which is longer than --duration-seconds={len(freezes_ms)}")
-    freezes_by_step: dict[str, list[int]] = {}
-    for (start, name), end in zip(steps, [second for second, _ in steps[1:]] + [len(freezes_ms)], strict=True):
-        freezes_by_step.setdefault(name, []).append(max(freezes_ms[start:end], default=0))
-    print("longest freeze in ms:", *(f"{name}={','.join(map(str, ms))}" for name, ms in freezes_by_step.items()))
+    maxima_ms = [record["time_to_final_max_us"] // 1000 for record in records if "second" in record]
+    if steps[-1][0] > len(maxima_ms):
+        sys.exit(f"the upgrade took {steps[-1][0]} s, which is longer than --duration-seconds={len(maxima_ms)}")
+    maxima_by_step: dict[str, list[int]] = {}
+    for (start, name), end in zip(steps, [second for second, _ in steps[1:]] + [len(maxima_ms)], strict=True):
+        maxima_by_step.setdefault(name, []).append(max(maxima_ms[start:end], default=0))
+    print("longest time-to-final in ms:", *(f"{name}={','.join(map(str, ms))}" for name, ms in maxima_by_step.items()))
     summary = records[-1]
     keys = ["goodput_per_second", "time_to_final_p99_us", "time_to_final_max_us", "error_count", "violation_count"]
     print(f"upgrade_seconds={steps[-1][0] - IDLE_SECONDS}", *(f"{key}={summary[key]}" for key in keys))

@@ -163,6 +163,7 @@ std::vector<json::object> make_timeline(const Workload& workload, const Measurem
                     {"errors", count_errors(entry.error_counts)},
                     {"ack_p99_us", count_microseconds(acknowledgements.get_quantile(0.99))},
                     {"time_to_final_p99_us", count_microseconds(followers.time_to_final.get_quantile(0.99))},
+                    {"time_to_final_max_us", count_microseconds(followers.time_to_final.max)},
                     {"worst_freeze_us", count_microseconds(followers.longest_freeze)}});
     if (workload.has_hot_story()) add_hot_story_columns(rows.back(), entry);
   }

@@ -29,6 +29,9 @@ Keeper::Keeper(const NodeContext& node, const KeeperOptions& options)
 
 Keeper::~Keeper() = default;
 
-void Keeper::prepare_shutdown(Task on_stopped) { implementation_->replication.prepare_shutdown(std::move(on_stopped)); }
+void Keeper::prepare_shutdown(Task on_stopped) {
+  implementation_->service.stop_feeds();
+  implementation_->replication.prepare_shutdown(std::move(on_stopped));
+}
 
 }  // namespace storylog

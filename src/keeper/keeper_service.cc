@@ -140,7 +140,14 @@ bool KeeperService::is_peer(const Address& address) const {
 
 FeedIndex* KeeperService::find_feed_index(PartitionId partition) {
   PartitionReplica* replica = find_replica(partition);
-  return replica == nullptr ? nullptr : &replica->get_feed_index();
+  return replica == nullptr || has_stopped_feeds_ ? nullptr : &replica->get_feed_index();
+}
+
+void KeeperService::stop_feeds() {
+  has_stopped_feeds_ = true;
+  const std::string message = fmt::format("{} is stopping", context_.node.self.name);
+  for (auto& [partition, replica] : replicas_)
+    replica.get_feed_index().reject_feeds(make_wrong_keeper_rejection(message, replica.get_route()));
 }
 
 Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const {

@@ -32,6 +32,10 @@ class KeeperService final : public StateMachineHost {
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
 
+  // Sends every follow to another replica, and accepts no more. A keeper that has handed a partition over learns of
+  // that late, so its readers would see a stall.
+  void stop_feeds();
+
  private:
   // `get_partition` maps a request to its PartitionId.
   template <typename Request, typename Function = PartitionId Request::*>
@@ -59,6 +63,7 @@ class KeeperService final : public StateMachineHost {
   QuotaFile quota_file_{context_.node.runtime, context_.node.data_directory};
   std::map<PartitionId, PartitionReplica> replicas_;
   std::map<std::string, std::string> excess_holders_;  // See find_excess_holders.
+  bool has_stopped_feeds_ = false;
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
   FallbackLookupService lookup_service_{context_};
   std::unique_ptr<Timer> release_timer_ = context_.node.runtime.create_timer();
