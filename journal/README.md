@@ -100,6 +100,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
+- [outdated-mirrors-and-backups](outdated-mirrors-and-backups.md): What a recovery and a backup may take on trust, and what the checks cost
 - [offline-commands](offline-commands.md): Recovery, replays, verification and backups that start from the catalog
 - [retired-stories](retired-stories.md): Deleted stories leave etcd, and listings outlive a compaction
 - [real-object-stores](real-object-stores.md): libcurl, credentials, throttling and NFS

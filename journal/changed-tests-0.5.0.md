@@ -149,3 +149,7 @@ Someone other than its author read each of the first three changes.
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |
 | `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Not reviewed. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
+| `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Not reviewed, and looser. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
+| `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Not reviewed. Stricter: the abandoned events no longer return |
+| `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Not reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |
+| The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Not reviewed. The second names the object |

@@ -30,7 +30,8 @@ class Admin {
   Result<void> delete_story(std::string path) const;
   // Gives up the story's segments that have no readable copy, and lets it store new claims again, although a claim in
   // a lost range can then be won a second time. `path` may also be a chronicle, or "*" for the whole cluster.
-  Result<void> accept_story_loss(std::string path) const;
+  // An archive object whose summary exists is given up only if it is among `object_keys`, since it may be copied back.
+  Result<void> accept_story_loss(std::string path, std::vector<std::string> object_keys = {}) const;
   // Deletes the chronicle's stories, and returns their number. The timeout applies to each story.
   Result<uint64_t> delete_chronicle(const std::string& chronicle) const;
 

@@ -6,7 +6,6 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
-- [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
@@ -148,6 +147,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [backup-mixes-two-clusters](backup-mixes-two-clusters.md): A backup that held two clusters passed `archive verify`
 - [backup-of-several-buckets](backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
+- [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacked a pack that the location had lost
 - [backup-revives-abandoned-deletion](backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [chronicle-omits-unknown-range](chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [coordinator-misses-recovery](coordinator-misses-recovery.md): A coordinator that missed a recovery kept running, and accepted revoked tokens
@@ -217,7 +217,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [id-read-omits-lost-range](id-read-omits-lost-range.md): A read by id omitted a lost range that a holder had indexed as empty
 - [long-window-after-loss](long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
 - [lost-manifest](lost-manifest.md): A lost manifest blocked its story for good
-- [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` does not give up a lost archive object whose summary exists
+- [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` did not give up a lost archive object whose summary existed
 - [lost-tombstone-of-retired-story](lost-tombstone-of-retired-story.md): A lost tombstone of a retired story failed every later read of its chronicle
 - [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one

@@ -44,6 +44,7 @@ that took its metadata before such a deletion and its objects afterwards now rep
 
 **Power loss.** At first a deletion followed the barrier at once, so an archive that dropped its newest mirror objects and kept the deletion showed a false loss.
 Now it passes the barrier, waits for `tiers.archive_grace`, and passes the barrier again: up to 3 minutes with the defaults. The wait is not inside `MirrorBarrier`, whose other callers
-need none: `UploadCopyCollector` waits for one file at a time. A mirror object that is lost and rewritten during that grace period gets no new one, so two power losses within two grace periods can still show it.
+need none: `UploadCopyCollector` waits for one file at a time. A mirror object that is lost and rewritten during that grace period gets no new one, so two power losses within two grace periods could still show it.
+[A later change](../outdated-mirrors-and-backups.md#deletions-and-the-archives-mirror) fixed that and the full archive.
 
 **Tests.** `test_lost_object_of_a_stopped_cluster_does_not_count_as_expired`, the counterexample `test_object_that_was_collected_just_before_a_stop_is_no_loss`, and `StalledMirror.*`.

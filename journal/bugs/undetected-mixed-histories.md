@@ -13,7 +13,8 @@
 - **Fix.** [A backup is a manifest](../backup-manifests.md), so a location never mixes histories. An old copy is read only with `--unverified-history`.
   At first only `recover --archive-only` asked for it. Now `archive replay`, `archive verify` and the recovery's owner do, so plain `recover` and `local recover` are covered too.
   Accepting a copy whose mirror is one unbroken chain was rejected: its segments can be newer than its metadata, and so belong to another history.
-- **Tests.** `BackupTest.HistoriesBeforeAndAfterARollbackStaySeparateWhateverTheirRevisions` and `test_backups_before_and_after_a_rollback_of_all_disks_share_a_location`.
+  With the flag, a segment is used only on [evidence of the mirror's history](../outdated-mirrors-and-backups.md#mixed-histories-of-040).
+- **Tests.** `MixedHistoryTest.*`, `BackupTest.HistoriesBeforeAndAfterARollbackStaySeparateWhateverTheirRevisions` and `test_backups_before_and_after_a_rollback_of_all_disks_share_a_location`.
 - **A related bug.** A restored mixed location could [make live stories read as lost](abandoned-successor-hides-entries.md).
 
   The collector deletes a successor whose entries are all obsolete, so a lasting failure probably needs a third, live story in the object, and the abandoned successor to stay the largest after its own rewrite.

@@ -7,7 +7,6 @@ The authors and a reviewer of the redesigns found these by reading their code. U
 | `set-retention` fails far from etcd | It is conditional on a key that a nearer coordinator changes every second | Forward it to the writer of the running time |
 | An expired future id is stored again after a reopening | A lost log forgets `max_id_lead`; see [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md) | Record the lead in the catalog |
 | 429 files lacked a second copy 120 s after a zone's wipe. Seen once, at a load average above 400 | Probably a backlog in `maintenance_policy.cc` behind etcd's timeouts. A starved repetition recovered in 46 s | Repeat the campaign's seed 7004 with zones, and trace the repairs |
-| A lost upload of 0.4.0 waits for `tiers.archive_after`. Seen with that setting at 1 h | The requester and the owner in `pack_scheduler.cc` both apply the age | Mark the request as urgent |
 | Mixed ids slow a spool on a split story. 300 events took 1.1 s instead of 0.07 s | `SpoolBuffer` and `LogSender` use different writer ids | Give them one |
 | A path MTU above 1,600 bytes goes unnoticed | The reachability probe is no larger | Probe with the interface's MTU |
 
@@ -15,10 +14,6 @@ The authors and a reviewer of the redesigns found these by reading their code. U
 
 Independent testers noted these, and did not confirm them.
 
-- `catalog_rebuild.cc`: an outdated mirror may keep a shared manifest whose segments were already packed and deleted. A recovery would prefer it, and the collector would then
-  delete the packs. The released clusters did not reproduce this.
-- `manifest_rebuild.cc`: `accept-loss` selects packs by their tables alone, so it could choose a rejected, damaged pack over the intact one.
-- `EventIdScanner::skip_lost_range` treats a whole pack as lost if one block is damaged.
 - A dataclass that subclasses `dict` and has unusual keys is encoded by its items. 0.4.0 wrote its fields.
 - `tolerated_failure` does not check etcd members whose zone is unknown.
 - `StoryStateService::ask_coordinator` relays a `GetStoryReply` even if the coordinator's cache is unconfirmed. If the keeper's etcd takes over 100 ms and that coordinator

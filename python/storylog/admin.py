@@ -250,9 +250,12 @@ class Admin:
         """Return the chronicles that have stories."""
         return _collect_pages(self._admin.list_chronicles)
 
-    def accept_story_loss(self, path: str) -> None:
-        """Give up unreadable segments, and allow claims that may repeat lost ones, in a story, a chronicle or "*"."""
-        self._admin.accept_story_loss(path)
+    def accept_story_loss(self, path: str, *, object_keys: list[str] | None = None) -> None:
+        """Give up unreadable segments, and allow claims that may repeat lost ones, in a story, a chronicle or "*".
+
+        A lost archive object whose summary exists is given up only if `object_keys` names it.
+        """
+        self._admin.accept_story_loss(path, object_keys or [])
 
     def reopen_partition(self, partition: int) -> list[int]:
         """Let a partition that has lost data go on without it. Its stories get a range that reads as DATA_LOSS.

@@ -49,7 +49,7 @@ class ArchivePlanner {
     const ContentRequest request{{paths_.begin(), paths_.end()}, {}, accepts_unverified_history};
     Result<ArchiveContent> content = load_archive_content(store_, request);
     if (!content) return content.error();
-    reloader_ = std::make_shared<StoryReloader>(store_, request, content->mirror_position);
+    reloader_ = std::make_shared<StoryReloader>(store_, request, *content);
     known_through_ = content->known_through;
     retired_stories_ = std::move(content->retired_stories);
     unknown_ranges_ = std::move(content->unknown_ranges);

@@ -81,14 +81,14 @@ void reopen_partition(Session& session, PartitionId partition, Duration timeout,
   wait_until_reopened(session, {partition}, session.get_runtime().get_monotonic_time() + timeout, std::move(callback));
 }
 
-void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback) {
+void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback, const std::vector<std::string>& object_keys) {
   const MonotonicTime deadline = session.get_runtime().get_monotonic_time() + timeout;
   // Only a caller that still waits gets a later time, so a request that outlives the call accepts no later loss.
-  const auto retry_with_later_time = [&session, path, deadline, callback](const std::string& cause) {
+  const auto retry_with_later_time = [=, &session](const std::string& cause) {
     if (session.get_time_until(deadline) < 2 * kAcceptRetryDelay)
       return callback(Error{ErrorCode::kUnavailable, cause});
-    session.schedule_task(kAcceptRetryDelay, [&session, path, deadline, callback] {
-      accept_story_loss(session, path, session.get_time_until(deadline), callback);
+    session.schedule_task(kAcceptRetryDelay, [=, &session] {
+      accept_story_loss(session, path, session.get_time_until(deadline), callback, object_keys);
     });
   };
   const auto on_reply = [=](const Result<EmptyReply>& reply) {
@@ -100,7 +100,7 @@ void accept_story_loss(Session& session, const std::string& path, Duration timeo
     if (!clock) return callback(clock.error());
     if (!clock->is_synchronized)
       return retry_with_later_time(fmt::format("node {:?} has no cluster time yet", clock->node_name));
-    session.call_coordinator(AcceptStoryLossRequest{path, clock->time}, session.get_time_until(deadline), on_reply);
+    session.call_coordinator(AcceptStoryLossRequest{path, clock->time, object_keys}, session.get_time_until(deadline), on_reply);
   };
   session.call_coordinator(GetTimeRequest{}, timeout, on_time);
 }

@@ -13,10 +13,10 @@ namespace storylog {
 struct Tiers : MergerContext {
   ObjectStore* const archive_store;  // Null if no archive is configured.
   Archive archive{runtime, metadata, archive_store, self.disk, options.archive_grace};
-  MirrorBarrier mirror_barrier{*this, archive};
   MergerDirectory directory{*this};
   LocalFileStore local_files{*this, directory};
   GraceTimer grace_timer{runtime, archive, options.archive_grace};
+  MirrorBarrier mirror_barrier{*this, archive, grace_timer};
   UploadConfirmer uploads{*this, archive, grace_timer};
   FileReplicator replicator{*this, directory, local_files, archive, uploads};
   UploadWaiter upload_waiter{*this, directory, archive};

@@ -1,6 +1,7 @@
 #include "recovery/archived_metadata.h"
 
 #include "clock/saved_time.h"
+#include "recovery/read_cache_store.h"
 
 namespace storylog {
 namespace {
@@ -63,7 +64,8 @@ Result<void> check_unmixed(ObjectStore& store, const MirrorObject& newest) {
   return check_single_history(store, newest);
 }
 
-Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation* truncation) {
+Result<MirrorObject> load_archived_metadata(ObjectStore& archive, MirrorTruncation* truncation) {
+  ReadCacheStore store(archive, "metadata/");
   Result<std::optional<MirrorObject>> mirror = load_mirror(store, truncation);
   if (!mirror) return mirror.error();
   if (!*mirror) {

@@ -17,6 +17,6 @@ Result<void> check_unmixed(ObjectStore& store, const MirrorObject& newest);
 
 // load_mirror and check_unmixed, for a reader that has nothing but the archive. Returns kNotFound if there is no
 // snapshot. Blocks.
-Result<MirrorObject> load_archived_metadata(ObjectStore& store, MirrorTruncation* truncation = nullptr);
+Result<MirrorObject> load_archived_metadata(ObjectStore& archive, MirrorTruncation* truncation = nullptr);
 
 }  // namespace storylog

@@ -67,11 +67,12 @@ Result<UnreadablePacks> add_packs(ObjectStore& store, MetadataImage& image, cons
         Result<StoryPacks> packs = catalog ? find_story_packs(store, story, *catalog->record) : catalog.error();
         if (!packs) return packs.error();
         const std::scoped_lock lock(mutex);
-        for (const ArchivedTable& table : packs->tables) files.add_archived_file(table);
+        files.add_story_packs(story, *packs);
         if (!packs->unreadable_packs.empty()) unreadable_packs[story] = std::move(packs->unreadable_packs);
         return {};
       });
   if (!added) return added.error();
+  image.expand_packed_manifests(files);
   return unreadable_packs;
 }
 
@@ -113,17 +114,28 @@ bool has_unexplained_gap(const ArchivedStory& story) {
   });
 }
 
-Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, bool may_omit_shared_objects) {
-  auto& [replayed_paths, current_values, accepts_unverified_history] = request;
+bool has_unused_pack(const ArchivedStory& story, const StoredFiles& files) {
+  const auto segments = files.segments.find(story.record.story.id);
+  return segments != files.segments.end() && std::ranges::any_of(segments->second, [&](const Extent& pack) {
+           return std::ranges::count(story.catalog.extents, pack.file, &Extent::file) == 0;
+         });
+}
+
+}  // namespace
+
+Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request) {
+  auto& [replayed_paths, current_values, accepts_unverified_history, lists_shared_objects] = request;
+  const bool may_omit_shared_objects = !replayed_paths.empty() && !current_values && !lists_shared_objects;
   // In this order, an object that the snapshot names is missing only if it has expired, was replaced, or is lost.
   MirrorTruncation truncation;
   Result<MirrorObject> mirror = load_archived_metadata(store, &truncation);
   if (!mirror) return mirror.error();
-  if (!accepts_unverified_history && has_unverified_history(*mirror)) return make_unverified_history_error();
+  const bool is_history_unverified = has_unverified_history(*mirror);
+  if (!accepts_unverified_history && is_history_unverified) return make_unverified_history_error();
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
   StoredFiles files{.empty_tails = std::move(tails->tails)};
-  if (auto added = add_shared_objects(store, may_omit_shared_objects && !has_unverified_history(*mirror), files);
+  if (auto added = add_shared_objects(store, may_omit_shared_objects && !is_history_unverified, files);
       !added)
     return added.error();
 
@@ -136,6 +148,7 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
   content.known_through = image.get_known_through();
   content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
   image.remove_abandoned_ranges(files);
+  if (is_history_unverified && !current_values) image.remove_unvouched_segments(files);
   for (const StoryRecord& record : image.list_newer_stories(files)) {
     image.put_record(make_story_key(record.story.path), record);
   }
@@ -157,20 +170,17 @@ Result<ArchiveContent> load_content(ObjectStore& store, ContentRequest request, 
     ArchivedStory& story = content.stories.emplace_back(make_archived_story(std::move(record), *catalog.record, files));
     if (auto packs = unreadable_packs->extract(story.record.story.id))
       story.unreadable_packs = std::move(packs.mapped());
-    if (files.omits_shared_objects && is_requested(replayed_paths, story.record.story.path) &&
-        has_unexplained_gap(story))
-      return load_content(store, std::move(request), /*may_omit_shared_objects=*/false);
+    if (!files.omits_shared_objects || !is_requested(replayed_paths, story.record.story.path)) continue;
+    if (has_unused_pack(story, files)) content.migrating_stories.insert(story.record.story.id);
+    if (has_unexplained_gap(story)) {
+      lists_shared_objects = true;
+      return load_archive_content(store, std::move(request));
+    }
   }
   if (!replayed_paths.empty()) content.retired_stories = list_retired_stories(image);
   if (!image.get_status()) return image.get_status().error();
+  if (auto mounted = store.check_mounted(); !mounted) return mounted.error();
   return content;
-}
-
-}  // namespace
-
-Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest request) {
-  const bool may_omit_shared_objects = !request.replayed_paths.empty() && !request.current_values;
-  return load_content(store, std::move(request), may_omit_shared_objects);
 }
 
 }  // namespace storylog

@@ -38,6 +38,8 @@ struct ArchiveContent {
   std::vector<std::string> damaged_tail_keys;
   Timestamp known_through;                // See MetadataImage::get_known_through.
   std::vector<TimeRange> unknown_ranges;  // Of the UnknownTimeRecord.
+  // Their shared objects were assumed to exist, although packs may have replaced them. See `lists_shared_objects`.
+  std::set<StoryId> migrating_stories;
 };
 
 struct ContentRequest {
@@ -46,6 +48,7 @@ struct ContentRequest {
   std::set<std::string> replayed_paths;
   std::optional<MetadataValues> current_values;  // A listing of etcd from before the call. It replaces the mirror.
   bool accepts_unverified_history = true;        // See has_unverified_history.
+  bool lists_shared_objects = false;  // Even in a replay of an archive that has many.
 };
 
 // Reads an archive without a cluster, which may also be running. Blocks, and reads on several threads the tables of the

@@ -1,7 +1,9 @@
 #include "recovery/metadata_image.h"
 
+#include "core/logging.h"
 #include "core/names.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/files/archive_objects.h"
 #include "metadata/cluster_record.h"
 #include "metadata/keys.h"
 #include "metadata/retention.h"
@@ -84,6 +86,11 @@ void MetadataImage::put_catalog_record(StoryId story, const CatalogVersion& prev
   }
 }
 
+void MetadataImage::expand_packed_manifests(const StoredFiles& files) {
+  for (const auto& [story, record] : files.expanded_records)
+    put_catalog_record(story, get_catalog_version(story), record);
+}
+
 uint64_t MetadataImage::count_restored_ranges() {
   const ClusterRecord cluster = find_record<ClusterRecord>(kClusterKey).value_or(ClusterRecord{});
   const UnknownTimeRecord unknown_time = find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{});
@@ -135,6 +142,33 @@ void MetadataImage::remove_abandoned_ranges(StoredFiles& files) {
     const auto tail = files.empty_tails.find(story.id);
     if (tail != files.empty_tails.end() && is_abandoned(tail->second.start, tail->second.end))
       files.empty_tails.erase(tail);
+  }
+}
+
+// An abandoned history ended before the image's began, and after their fork the two close different timestamps.
+void MetadataImage::remove_unvouched_segments(StoredFiles& files) {
+  const Timestamp known_through = get_known_through();
+  for (const StoryRecord& record : list_records<StoryRecord>(kStoryPrefix)) {
+    const auto stored = files.segments.find(record.story.id);
+    if (stored == files.segments.end()) continue;
+    const CatalogVersion catalog = get_catalog_version(record.story.id);
+    const Timestamp archived_through = get_archived_through(*catalog.record);
+    const Timestamp min_recent_end = known_through - record.story.acceptance_window;
+    std::set<Timestamp> boundaries;
+    for (const Extent& extent : catalog.record->extents) boundaries.insert(extent.end);
+    const auto tail = files.empty_tails.find(record.story.id);
+    if (tail != files.empty_tails.end() && tail->second.end >= min_recent_end) boundaries.insert(tail->second.start);
+    std::ranges::sort(stored->second, std::greater(), &Extent::end);
+    for (const Extent& extent : std::exchange(stored->second, {})) {
+      if (extent.end > archived_through && extent.end < min_recent_end && !extent.is_pack() && !extent.is_lost &&
+          !boundaries.contains(extent.end)) {
+        STORYLOG_LOG(kWarning, "ignoring [{}, {}) of story {:?} in {}: it may belong to an abandoned history", extent.start,
+                     extent.end, record.story.path, make_archive_key(extent));
+        continue;
+      }
+      boundaries.insert(extent.start);
+      stored->second.push_back(extent);
+    }
   }
 }
 

@@ -61,11 +61,20 @@ class MetadataImage {
   CatalogVersion get_catalog_version(StoryId story);
   void put_catalog_record(StoryId story, const CatalogVersion& previous, CatalogRecord record);
 
+  // Stores the records of StoryPacks::expanded_record. A pack within a shared manifest proves that the cluster has
+  // expanded it since, and may have deleted its segments, while the manifest's object stays for other stories.
+  void expand_packed_manifests(const StoredFiles& files);
+
   // Returns UnknownTimeRecord::restored_range_count, with the last recovery included.
   uint64_t count_restored_ranges();
   // Removes the segments and empty tails in the range that the last restore has lost, as far as the image's catalog has
   // not archived that loss yet. The replaced cluster wrote them, so their events, creations and deletions do not apply.
   void remove_abandoned_ranges(StoredFiles& files);
+
+  // For a copy of an archive that may mix two histories. Beyond a story's archived range, it keeps only the segments
+  // that belong to the image's history: those that were closed after the image was taken, and those that end where
+  // an extent of the catalog ends, or where such a segment or empty tail starts.
+  void remove_unvouched_segments(StoredFiles& files);
 
   // Returns the read error of a partial table whose segments are newer than the image's catalog, because its story
   // descriptors and id expiries are then needed. An image that `may_be_outdated` must have their ranges as archived, or

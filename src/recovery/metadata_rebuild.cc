@@ -9,6 +9,7 @@
 #include "metadata/keys.h"
 #include "metadata/placement.h"
 #include "metadata/unknown_time.h"
+#include "recovery/archived_metadata.h"
 #include "recovery/proven_expiry.h"
 #include "replication/failover/epoch_file.h"
 #include "replication/failover/membership.h"
@@ -42,11 +43,12 @@ ClusterRecord decode_cluster_record(const MirrorObject& mirror) {
 
 class MetadataRebuild {
  public:
-  explicit MetadataRebuild(RecoveryInput input) : input_(std::move(input)), image_(std::move(input_.mirror->values)) {}
+  explicit MetadataRebuild(RecoveryInput input) : input_(std::move(input)), is_history_unverified_(has_unverified_history(*input_.mirror)), image_(std::move(input_.mirror->values)) {}
 
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();
     cluster.outdated_disks = clear_outdated_reports();
+    image_.expand_packed_manifests(input_.files);
     image_.remove_abandoned_ranges(input_.files);  // Must precede add_unknown_range.
     record_restored_ranges();
     const bool may_be_outdated = !has_every_coordinator_mirror() && may_lack_both_copies();
@@ -61,6 +63,7 @@ class MetadataRebuild {
     }
     remove_lost_nodes();
     if (surviving_nodes_.empty()) cluster.last_restore = cluster.get_last_recovery();
+    if (surviving_nodes_.empty() && is_history_unverified_) image_.remove_unvouched_segments(input_.files);
     rebuild_partitions(Epoch{cluster.recoveries.size() * kEpochsPerGeneration});
     if (!lost_partitions_.empty() && !input_.empty_tail_status) return input_.empty_tail_status.error();
     for (auto& [key, report] : input_.reports) add_reported_files(report);
@@ -393,6 +396,7 @@ class MetadataRebuild {
   }
 
   RecoveryInput input_;
+  const bool is_history_unverified_;
   MetadataImage image_;
   std::set<std::string> surviving_nodes_;  // They have reported the disk with which they are registered.
   std::set<PartitionId> lost_partitions_;

@@ -7,11 +7,6 @@
 
 namespace storylog {
 
-SegmentFileId parse_object_file(std::string_view key) {
-  if (key.ends_with(kPackSuffix)) return parse_pack_key(key).value_or(Extent()).file;
-  return parse_segment_file_name(key.substr(key.find_last_of("/-") + 1));
-}
-
 bool has_valid_checksums(const std::string& key, std::string_view content) {
   if (const SegmentFileId file = parse_object_file(key)) {
     const auto read_range = [content](ByteRange range) -> Result<std::string> {

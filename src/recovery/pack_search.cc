@@ -30,6 +30,28 @@ Result<ArchivedTable> read_partial_table(ObjectStore& store, const Extent& pack,
   return ArchivedTable{{.file = pack.file, .entries = std::move(summary->entries)}, read_error};
 }
 
+// Returns nothing if no readable shared manifest overlaps one of `packs`.
+Result<std::optional<CatalogRecord>> expand_packed_manifests(ObjectStore& store, StoryId story, CatalogRecord record,
+                                                             const std::vector<ListedPack>& packs) {
+  bool has_expanded = false;
+  for (size_t index = 0; index < record.extents.size();) {
+    const Extent extent = record.extents[index];
+    const auto overlaps_extent = [&](const ListedPack& pack) {
+      return pack.name.start < extent.end && extent.start < pack.name.end;
+    };
+    if (extent.level > 0 && !extent.is_pack() && std::ranges::any_of(packs, overlaps_extent)) {
+      Result<Manifest> manifest = read_archived_manifest(store, story, extent);
+      if (!manifest && manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
+      if (manifest && expand_manifest(record, {extent, std::move(manifest->extents)})) {
+        has_expanded = true;
+        continue;
+      }
+    }
+    ++index;
+  }
+  return has_expanded ? std::optional(std::move(record)) : std::nullopt;
+}
+
 }  // namespace
 
 Result<std::vector<StoryId>> list_pack_stories(ObjectStore& store) {
@@ -70,7 +92,10 @@ Result<PackListing> list_recent_packs(ObjectStore& store, StoryId story, const C
 Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const CatalogRecord& record) {
   const Result<PackListing> listing = list_recent_packs(store, story, record);
   if (!listing) return listing.error();
-  StoryPacks packs;
+  Result<std::optional<CatalogRecord>> expanded_record =
+      expand_packed_manifests(store, story, record, listing->unexplained_packs);
+  if (!expanded_record) return expanded_record.error();
+  StoryPacks packs{.expanded_record = std::move(*expanded_record)};
   for (const ListedPack& pack : listing->published_packs) {
     if (pack.find_object() != nullptr) packs.tables.push_back({{.file = pack.name.file}});
   }
@@ -99,11 +124,10 @@ Result<Manifest> read_archived_manifest(ObjectStore& store, StoryId story, const
   return bytes ? decode_manifest(story, *bytes) : bytes.error();
 }
 
-PackCursor::PackCursor(ObjectStore& store, StoryId story, std::string_view root)
-    : store_(store), root_(root), prefix_(root_ + make_pack_prefix(story)) {}
+PackCursor::PackCursor(ObjectStore& store, StoryId story) : store_(store), prefix_(make_pack_prefix(story)) {}
 
 Result<std::vector<ObjectInfo>> PackCursor::find_objects(const Extent& pack) {
-  const std::string stem = root_ + make_pack_key(pack, ".");
+  const std::string stem = make_pack_key(pack, ".");
   const bool is_on_page = page_start_ && *page_start_ <= stem &&
                           (page_.size() < kCursorPageSize || page_.back().key.compare(0, stem.size(), stem) > 0);
   if (!is_on_page) {

@@ -25,7 +25,7 @@ struct PackListing {
 // Lists the packs from the first extent of `record` that is not permanent.
 Result<PackListing> list_recent_packs(ObjectStore& store, StoryId story, const CatalogRecord& record);
 
-// Also reads the tables of the unexplained packs.
+// Also reads the tables of the unexplained packs, and the shared manifests that they overlap.
 Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const CatalogRecord& record);
 
 // Reads a manifest of any release, or else the copy in its summary. Returns kDataLoss if both are missing or damaged.
@@ -34,15 +34,14 @@ Result<Manifest> read_archived_manifest(ObjectStore& store, StoryId story, const
 // Looks up the objects of one story's packs. Lookups in the order of the packs' ends share their listings.
 class PackCursor {
  public:
-  // The keys in `store`, which must outlive the cursor, are those of an archive after `root`.
-  PackCursor(ObjectStore& store, StoryId story, std::string_view root = {});
+  // `store` must outlive the cursor.
+  PackCursor(ObjectStore& store, StoryId story);
 
   // Returns the objects whose keys differ from that of `pack` only in their suffixes.
   Result<std::vector<ObjectInfo>> find_objects(const Extent& pack);
 
  private:
   ObjectStore& store_;
-  const std::string root_;
   const std::string prefix_;
   std::optional<std::string> page_start_;  // `page_` has the keys after it.
   std::vector<ObjectInfo> page_;

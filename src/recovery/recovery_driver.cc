@@ -337,8 +337,11 @@ void RecoveryDriver::read_packs(std::vector<StoryId> stories) {
       return catalog ? find_story_packs(*archive, story, *catalog->record) : catalog.error();
     };
     (pack_workers_ ? pack_workers_ : workers_)
-        ->compute_result(job, scope_.bind([this, on_done](const Result<StoryPacks>& packs) {
-          if (packs) add_tables(packs->tables);
+        ->compute_result(job, scope_.bind([this, story, on_done](Result<StoryPacks> packs) {
+          if (packs) {
+            add_tables(std::exchange(packs->tables, {}));
+            input_.files.add_story_packs(story, *packs);
+          }
           on_done(packs ? Result<void>() : packs.error());
         }));
   };

@@ -392,7 +392,6 @@ def test_changed_list_of_buckets_is_refused(stopped_archive, minio):
     location.run_command("verify", name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a subtree of the previous backup is reused unchecked")
 def test_backup_copies_a_pack_below_a_manifest_that_the_location_has_lost(start_cluster, tmp_path):
     settings = SETTINGS | {"tiers.archive_after": "100ms", "tiers.permanent_pack_bytes": "1"}
     cluster = start_cluster(settings=settings)

@@ -24,13 +24,16 @@ struct BackupContext {
   Output& output;
 };
 
+Result<ExitStatus> run_create(const BackupContext& context);
+
 // Opens the location for `kAction`, and reports its error.
 template <Result<ExitStatus> (*kAction)(const BackupContext&)>
 ExitStatus run_backup_command(const BackupArguments& arguments, Output& output) {
   LinuxRuntime runtime;
   const Result<ServerOptions> options = load_archive_options(arguments.archive);
+  const MarkerChecks checks = kAction == run_create ? MarkerChecks::kSampled : MarkerChecks::kEachRequest;
   const Result<std::unique_ptr<ObjectStore>> location =
-      options ? open_backup_location(*options, runtime) : options.error();
+      options ? open_backup_location(*options, runtime, checks) : options.error();
   const Result<ExitStatus> status =
       location ? kAction({arguments, *options, runtime, **location, output}) : location.error();
   return status ? *status : report_archive_error(status.error(), output);

@@ -36,6 +36,10 @@ struct RetentionArguments : AdminArguments {
   Duration retention{};
 };
 
+struct LossArguments : AdminArguments {
+  std::vector<std::string> object_keys;
+};
+
 Result<void> create_story(const Admin& admin, const CreateArguments& arguments, Output& output) {
   return write_value(output, admin.create_story(arguments.name, arguments.settings));
 }
@@ -62,8 +66,8 @@ Result<void> delete_story(const Admin& admin, const AdminArguments& arguments, O
   return {};
 }
 
-Result<void> accept_story_loss(const Admin& admin, const AdminArguments& arguments, Output& output) {
-  if (auto accepted = admin.accept_story_loss(arguments.name); !accepted) return accepted;
+Result<void> accept_story_loss(const Admin& admin, const LossArguments& arguments, Output& output) {
+  if (auto accepted = admin.accept_story_loss(arguments.name, arguments.object_keys); !accepted) return accepted;
   write_object(output, {{"story", arguments.name}, {"state", "loss_accepted"}});
   return {};
 }
@@ -98,8 +102,9 @@ void declare_story_commands(Command& root) {
 
   Command& accept =
       story.add_subcommand("accept-loss", "Give up lost events, and allow claims that may repeat lost ones");
-  accept.add_required_option("story", set_admin_action(accept, accept_story_loss).name,
-                             "CHRONICLE/STORY, CHRONICLE, or '*' for the whole cluster");
+  LossArguments& loss = set_admin_action(accept, accept_story_loss);
+  accept.add_required_option("story", loss.name, "CHRONICLE/STORY, CHRONICLE, or '*' for the whole cluster");
+  accept.add_option("--object", loss.object_keys, "Also give up this archive object if it is missing or damaged; repeatable");
 
   set_story_action(story.add_subcommand("delete", "Delete a story and all of its events"), delete_story);
 }

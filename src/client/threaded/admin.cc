@@ -142,8 +142,11 @@ Result<std::vector<uint64_t>> Admin::reopen_partition(uint64_t partition) const 
   return run_operation(*thread_, storylog::reopen_partition, {partition}, timeout_);
 }
 
-Result<void> Admin::accept_story_loss(std::string path) const {
-  return run_operation(*thread_, storylog::accept_story_loss, std::move(path), timeout_);
+Result<void> Admin::accept_story_loss(std::string path, std::vector<std::string> object_keys) const {
+  return thread_->run_operation<void>([path = std::move(path), object_keys = std::move(object_keys), timeout = timeout_](
+                                          Session& session, Callback<void> callback) {
+    storylog::accept_story_loss(session, path, timeout, std::move(callback), object_keys);
+  });
 }
 
 Result<CreatedToken> Admin::create_token(std::string name, std::vector<Grant> grants) const {

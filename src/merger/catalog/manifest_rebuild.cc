@@ -1,6 +1,7 @@
 #include "merger/catalog/manifest_rebuild.h"
 
 #include <algorithm>
+#include <set>
 
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/pack_objects.h"
@@ -16,7 +17,7 @@ bool may_be_listed(const Extent& extent, const Extent& manifest) {
          extent.end <= manifest.end;
 }
 
-// Blocks.
+// Reads need no table, so the summary replaces a damaged one. Blocks.
 Result<std::vector<Extent>> read_candidate_packs(ObjectStore& store, StoryId story, const Extent& manifest) {
   const Result<std::vector<ListedPack>> packs = list_packs(store, story, manifest.start, manifest.end);
   if (!packs) return packs.error();
@@ -25,38 +26,71 @@ Result<std::vector<Extent>> read_candidate_packs(ObjectStore& store, StoryId sto
     if (!may_be_listed(pack.name, manifest)) continue;
     const Result<SegmentFileTable> table = read_pack_table(store, pack);
     if (table) extents.push_back(table->entries.front().extent);
-    if (!table && table.error().code == ErrorCode::kUnavailable) return table.error();
+    if (table || table.error().code == ErrorCode::kNotFound) continue;
+    if (table.error().code != ErrorCode::kDataLoss) return table.error();
+    const Result<FileSummary> summary = read_file_summary(store, pack.name);
+    if (!summary && summary.error().code != ErrorCode::kDataLoss) return summary.error();
+    if (summary && summary->entries.size() == 1) extents.push_back(summary->entries.front().extent);
   }
   return extents;
 }
 
-std::vector<Extent> select_extents(StoryId story, const Extent& manifest, Timestamp expired_through,
-                                   std::vector<Extent> candidates) {
+bool is_overlapping(const Extent& first, const Extent& second) {
+  return first.start < second.end && second.start < first.end;
+}
+
+// Returns whether another candidate could take the place of `extent`.
+bool has_rival(const Extent& extent, const std::vector<Extent>& candidates) {
+  return std::ranges::any_of(candidates, [&](const Extent& other) {
+    return other.level <= extent.level && other.file != extent.file && is_overlapping(other, extent);
+  });
+}
+
+// The collector deletes whatever the result omits, so it has a damaged file only if no intact one has the range. Blocks.
+Result<std::vector<Extent>> select_extents(ObjectStore& store, StoryId story, const Extent& manifest,
+                                           Timestamp expired_through, std::vector<Extent> candidates) {
   // The manifest may have listed a loss, whose ids are free again, in place of an upload that still has its events.
   std::vector<Extent> lost_segments;
   if (!manifest.excludes_loss) std::ranges::copy_if(candidates, std::back_inserter(lost_segments), &Extent::is_lost);
   std::erase_if(candidates, [&](const Extent& extent) {
-    const auto overlaps_extent = [&](const Extent& lost) { return lost.start < extent.end && extent.start < lost.end; };
-    return extent.level == 0 && !extent.is_lost && std::ranges::any_of(lost_segments, overlaps_extent);
+    return extent.level == 0 && !extent.is_lost &&
+           std::ranges::any_of(lost_segments, std::bind_front(is_overlapping, extent));
   });
   StoredFiles files;
-  for (const Extent& extent : candidates) files.copy_counts[extent.file] = 1;
-  files.segments[story] = std::move(candidates);
+  // No manifest lists a temporary pack, and its deletion is pending, so it counts as the riskier copy.
+  for (const Extent& extent : candidates)
+    files.copy_counts[extent.file] = extent.is_pack() && !extent.is_permanent() ? 1 : kSafeObjectCopyCount;
+  files.segments[story] = candidates;
   const CatalogRecord range{.expired_through = std::max(manifest.start, expired_through),
                             .merged_through = manifest.end};
-  return rebuild_catalog_record(story, range, files, LogState::kLost, {}).extents;
+  for (std::set<SegmentFileId> verified_files;;) {
+    std::vector<Extent> extents = rebuild_catalog_record(story, range, files, LogState::kLost, {}).extents;
+    const size_t damaged_count = files.damaged_copy_counts.size();
+    for (const Extent& extent : extents) {
+      if (!extent.file || !has_rival(extent, candidates) || !verified_files.insert(extent.file).second) continue;
+      const Result<bool> is_intact = is_archived_file_intact(store, extent);
+      if (!is_intact) return is_intact.error();
+      if (!*is_intact) files.damaged_copy_counts[extent.file] = files.copy_counts.at(extent.file);
+    }
+    if (files.damaged_copy_counts.size() == damaged_count) return extents;
+  }
 }
 
 }  // namespace
 
 void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifest, Timestamp expired_through,
                               const Callback<std::vector<Extent>>& callback) {
+  const auto select_from = [=, &tiers](Result<std::vector<Extent>> candidates) {
+    if (!candidates) return callback(candidates.error());
+    tiers.archive.run_maintenance_job<std::vector<Extent>>(
+        [=, extents = std::move(*candidates)](ObjectStore& store) {
+          return select_extents(store, story, manifest, expired_through, extents);
+        },
+        callback);
+  };
   if (manifest.is_pack()) {
     return tiers.archive.run_maintenance_job<std::vector<Extent>>(
-        [=](ObjectStore& store) { return read_candidate_packs(store, story, manifest); },
-        [=](const Result<std::vector<Extent>>& packs) {
-          packs ? callback(select_extents(story, manifest, expired_through, *packs)) : callback(packs.error());
-        });
+        [=](ObjectStore& store) { return read_candidate_packs(store, story, manifest); }, select_from);
   }
   const auto candidates = std::make_shared<std::vector<Extent>>();
   const auto read_directory = [=, &tiers](size_t directory_index, const Callback<void>& on_done) {
@@ -79,8 +113,7 @@ void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifes
   };
   run_operations(tiers.runtime, kArchiveDirectoryCount, kDirectoryConcurrency, read_directory,
                  [=](const Result<void>& read) {
-                   if (!read) return callback(read.error());
-                   callback(select_extents(story, manifest, expired_through, std::move(*candidates)));
+                   read ? select_from(std::move(*candidates)) : callback(read.error());
                  });
 }
 

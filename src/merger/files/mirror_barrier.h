@@ -4,7 +4,7 @@
 #include <memory>
 #include <vector>
 
-#include "merger/files/archive.h"
+#include "merger/files/grace_timer.h"
 #include "merger/merger_context.h"
 #include "metadata/mirror/mirror_objects.h"
 
@@ -14,21 +14,41 @@ namespace storylog {
 // Otherwise a reader without etcd could not distinguish that deletion from a loss.
 class MirrorBarrier {
  public:
-  MirrorBarrier(const MergerContext& context, Archive& archive);
+  MirrorBarrier(const MergerContext& context, Archive& archive, GraceTimer& grace_timer);
 
   // Runs `on_mirrored` once the archive's mirror has every change of the metadata that this merger has read before the
   // call. That normally takes up to 30 s. It waits through outages, so the caller must bound its pending calls.
   void wait_until_mirrored(Task on_mirrored);
 
+  // Like wait_until_mirrored, but the mirror objects with those changes must also have lasted for tiers.archive_grace:
+  // a power loss of the archive can drop younger ones and keep a later deletion.
+  // It does not wait for a mirror that a full archive has stopped, because only a deletion can end that state.
+  void wait_until_deletable(Task on_deletable);
+
  private:
+  struct Waiter {
+    Task task;
+    bool is_deletion = false;
+  };
+  using Waiters = std::multimap<MirrorPosition, Waiter>;
+  using Listing = std::vector<ObjectInfo>;
+
+  static Waiters extract_mirrored(Waiters& waiters, MirrorPosition mirrored);
+  void add_waiter(Waiter waiter);
   void schedule_poll();
   void assign_positions();
   void release_waiters();
+  void confirm_after_grace_period(Listing listing, Waiters deletions);
+  void probe_free_space();
 
   const MergerContext& context_;
   Archive& archive_;
-  std::vector<Task> new_waiters_;  // No read of etcd's position has succeeded since their calls.
-  std::multimap<MirrorPosition, Task> waiters_;
+  GraceTimer& grace_timer_;
+  std::vector<Waiter> new_waiters_;  // No read of etcd's position has succeeded since their calls.
+  Waiters waiters_;
+  MirrorPosition mirrored_position_;
+  MonotonicTime last_write_time_;  // When the mirror last advanced, or a probe last succeeded.
+  int refused_probe_count_ = 0;    // Since then, without a failed listing between them.
   bool is_polling_ = false;
   std::unique_ptr<Timer> timer_;
 };

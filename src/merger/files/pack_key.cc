@@ -5,6 +5,7 @@
 #include "core/format.h"
 #include "core/logging.h"
 #include "storage/object_keys.h"
+#include "storage/segment/segment_file.h"
 
 namespace storylog {
 namespace {
@@ -56,6 +57,11 @@ std::optional<Extent> parse_pack_key(std::string_view key) {
   const bool is_valid = pack.is_pack() && pack.file && Timestamp() <= pack.start && pack.start < pack.end &&
                         key.starts_with(make_pack_key(pack, "."));
   return is_valid ? std::optional(pack) : std::nullopt;
+}
+
+SegmentFileId parse_object_file(std::string_view key) {
+  if (key.ends_with(kPackSuffix)) return parse_pack_key(key).value_or(Extent()).file;
+  return parse_segment_file_name(key.substr(key.find_last_of("/-") + 1));
 }
 
 }  // namespace storylog

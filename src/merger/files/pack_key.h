@@ -29,4 +29,7 @@ std::string make_pack_key_bound(StoryId story, Timestamp end);
 // any suffix. Returns nothing for another key.
 std::optional<Extent> parse_pack_key(std::string_view key);
 
+// Returns zero unless `key` is that of a pack, of a shared file's original object, or of a successor.
+SegmentFileId parse_object_file(std::string_view key);
+
 }  // namespace storylog

@@ -54,6 +54,11 @@ void StoredFiles::add_archived_file(const ArchivedTable& table) {
   if (table.read_error) partial_tables.push_back(table);
 }
 
+void StoredFiles::add_story_packs(StoryId story, const StoryPacks& packs) {
+  for (const ArchivedTable& table : packs.tables) add_archived_file(table);
+  if (packs.expanded_record) expanded_records.insert_or_assign(story, *packs.expanded_record);
+}
+
 bool StoredFiles::is_every_copy_damaged(SegmentFileId file) const {
   const auto count = damaged_copy_counts.find(file);
   return count != damaged_copy_counts.end() && count->second == copy_counts.at(file);

@@ -31,6 +31,8 @@ struct UnreadablePack {
 struct StoryPacks {
   std::vector<ArchivedTable> tables;             // That of a pack which the record names has only `file`.
   std::vector<UnreadablePack> unreadable_packs;  // The record does not name them.
+  // The record, with each shared manifest that a pack overlaps replaced by its extents. Absent if there is none.
+  std::optional<CatalogRecord> expanded_record;
 };
 
 // What the segment files of the archive and of the mergers' disks say about themselves.
@@ -45,6 +47,7 @@ struct StoredFiles {
   std::set<SegmentFileId> unarchived_files;             // Those that only mergers' disks have.
   EmptyTails empty_tails;
   std::vector<ArchivedTable> partial_tables;  // Those with a `read_error`. See MetadataImage::check_partial_tables.
+  std::map<StoryId, CatalogRecord> expanded_records;  // See MetadataImage::expand_packed_manifests.
   // Shared objects were not listed, so those that a catalog record names count as present.
   bool omits_shared_objects = false;
 
@@ -53,6 +56,7 @@ struct StoredFiles {
   // Adds one copy of a file.
   void add_file(const SegmentFileTable& table);
   void add_archived_file(const ArchivedTable& table);
+  void add_story_packs(StoryId story, const StoryPacks& packs);
   bool is_every_copy_damaged(SegmentFileId file) const;
 };
 

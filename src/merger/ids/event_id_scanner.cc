@@ -50,7 +50,7 @@ void EventIdScanner::continue_search(StoryId story, Search search) {
   // The error of another search's read may not concern this position.
   auto on_read = [this, story, starts_read, search = std::move(search)](const Result<void>& read) mutable {
     if (read || !starts_read) return continue_search(story, std::move(search));
-    if (read.error().code == ErrorCode::kDataLoss) return skip_lost_range(story, std::move(search));
+    if (read.error().code == ErrorCode::kDataLoss) return skip_lost_range(story, std::move(search), read.error());
     search.callback(read.error());
   };
   reads_.join_request(key, std::bind_front(&EventIdScanner::read_page, this, key), std::move(on_read));
@@ -70,22 +70,18 @@ void EventIdScanner::read_page(const ReadKey& key, const Callback<void>& callbac
   });
 }
 
-// The range ends with the segment. Below a lost manifest, each candidate costs its own read.
-void EventIdScanner::skip_lost_range(StoryId story, Search search) {
-  const Timestamp position = search.position.timestamp;
-  tiers_.locator.list_segments(
-      story, position, Freshness::kCached, [=, this](const Result<SegmentListing>& listing) mutable {
-        const Timestamp lost_end =
-            listing && !listing->segments.empty() ? listing->segments.front().end : position + 1ns;
-        std::vector<IdRecord> records;
-        std::erase_if(search.query.candidates, [&](const IdCandidate& candidate) {
-          if (candidate.start < lost_end)
-            records.push_back({candidate.fingerprint, candidate.start, kLostContentChecksum});
-          return candidate.start < lost_end;
-        });
-        search.records.insert(search.records.begin(), records.begin(), records.end());
-        continue_search(story, std::move(search));
-      });
+// The range ends with the damaged blocks, or with the segment if its index is lost. If `loss` has none, each candidate
+// costs its own read.
+void EventIdScanner::skip_lost_range(StoryId story, Search search, const Error& loss) {
+  Timestamp lost_end = search.position.timestamp + 1ns;
+  if (!loss.lost_ranges.empty()) lost_end = std::max(lost_end, loss.lost_ranges.front().end);
+  std::vector<IdRecord> records;
+  std::erase_if(search.query.candidates, [&](const IdCandidate& candidate) {
+    if (candidate.start < lost_end) records.push_back({candidate.fingerprint, candidate.start, kLostContentChecksum});
+    return candidate.start < lost_end;
+  });
+  search.records.insert(search.records.begin(), records.begin(), records.end());
+  continue_search(story, std::move(search));
 }
 
 bool EventIdScanner::search_cached_pages(StoryId story, Search& search) const {

@@ -51,7 +51,7 @@ class EventIdScanner {
   // Returns whether the search is complete. Otherwise no cached page contains its position.
   bool search_cached_pages(StoryId story, Search& search) const;
   void read_page(const ReadKey& key, const Callback<void>& callback);
-  void skip_lost_range(StoryId story, Search search);
+  void skip_lost_range(StoryId story, Search search, const Error& loss);
   void cache_page(StoryId story, const StoryPosition& start, const TierPage& page);
 
   Tiers& tiers_;

@@ -3,7 +3,6 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
-#include "merger/maintenance/durable_mirror.h"
 #include "runtime/concurrent_loop.h"
 
 namespace storylog {
@@ -113,7 +112,7 @@ void ArchiveCollector::collect_lost_file(SegmentFileId file) {
 // After a failure, or above the limit, a later pass finds `object` again.
 void ArchiveCollector::schedule_deletion(const ArchiveObject& object) {
   if (obsolete_keys_.size() == kMaxPendingDeletionCount || !obsolete_keys_.insert(object.key).second) return;
-  wait_until_mirror_is_durable(tiers_, [this, object] {
+  tiers_.mirror_barrier.wait_until_deletable([this, object] {
     STORYLOG_COVER("merger.object_deleted");
     tiers_.archive.delete_object(object,
                                  [this, object](const Result<void>& /*deleted*/) { obsolete_keys_.erase(object.key); });

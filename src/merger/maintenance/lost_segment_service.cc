@@ -1,6 +1,7 @@
 #include "merger/maintenance/lost_segment_service.h"
 
 #include <deque>
+#include <set>
 
 #include "client/open_shard_calls.h"
 #include "core/logging.h"
@@ -45,6 +46,14 @@ struct LostSegmentService::Search {
   std::vector<Extent> lost_extents;
   // A copy from the start, because a concurrent request that succeeds erases the story's entry.
   std::map<FileOffset, Timestamp> earlier_detection_times;
+  std::set<SegmentFileId> named_files;  // Those of request.object_keys.
+  std::vector<TimeRange> named_ranges;
+
+  bool may_contain_named_file(const Extent& extent) const {
+    return std::ranges::any_of(named_ranges, [&](const TimeRange& range) {
+      return extent.start <= range.start && range.end <= extent.end;
+    });
+  }
 };
 
 LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tiers_(tiers), ids_(ids) {
@@ -76,13 +85,12 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
     ids_.read_ids(story, extent,
                   [callback](const Result<IdLocationsPointer>& ids) { callback(ids ? Result<void>() : ids.error()); });
   };
-  // An archive object can be restored, and stops nothing while its summary has the ids.
-  if (extent.is_archived()) return read_ids();
   if (verifies_events) {
     return tiers_.fetcher.fetch_segment(story, extent, [callback](const Result<EncodedSegment>& segment) {
       callback(segment ? Result<void>() : segment.error());
     });
   }
+  if (extent.is_archived()) return read_ids();
   tiers_.fetcher.fetch_ranges<SegmentIndex>(
       extent, {get_index_range(extent)},
       [story, extent](const std::string& bytes) { return decode_segment_index(bytes, story, extent); },
@@ -91,6 +99,11 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
 
 void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& request,
                                           const Responder<EmptyReply>& responder) {
+  for (const std::string& key : request.object_keys) {
+    if (parse_object_file(key)) continue;
+    return responder.send_error(make_error(
+        ErrorCode::kInvalidArgument, "object key={:?} is neither packs/PATH.pack nor segments/XX/ID.segments", key));
+  }
   if (tiers_.get_monotonic_time() < forward_until_ && forward_request(request, responder)) return;
   const StoryId story = request.story;
   tiers_.catalog.read_record(story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
@@ -101,6 +114,7 @@ void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& requ
     }
     const auto search = std::make_shared<Search>(Search{request, responder, (*record)->expired_through});
     if (detection_times_.contains(story)) search->earlier_detection_times = detection_times_.at(story);
+    for (const std::string& key : request.object_keys) search->named_files.insert(parse_object_file(key));
     for (const Extent& extent : (*record)->extents) {
       if (extent.level > 0) search->unvisited_extents.push_back({.extent = extent, .is_in_record = true});
       if (extent.level == 0 && extent.file) search->segments.push_back({extent});
@@ -109,18 +123,41 @@ void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& requ
     // Manifests may list millions of segments, of which a lost one matters only if an id index stops at it.
     notify_id_holders(tiers_, list_id_slices(story, (*record)->id_slice_bits), {{story, *record}},
                       [this, search](const IndexIdsReply& reply) {
-                        add_manifest_segments(search, reply.incomplete_from.value_or(Timestamp::max()));
+                        const Timestamp start = reply.incomplete_from.value_or(Timestamp::max());
+                        locate_named_objects(search, [=, this] { add_manifest_segments(search, start); });
                       });
   });
 }
 
+// A shared object without a summary is found once the migration has expanded its manifest.
+void LostSegmentService::locate_named_objects(const SearchPointer& search, const Task& on_done) {
+  const StoryId story = search->request.story;
+  const bool has_shared_manifest = !std::ranges::all_of(search->unvisited_extents, &Extent::is_pack, &Search::Candidate::extent);
+  const auto locate_object = [=, this](size_t index, const Callback<void>& on_located) {
+    const std::string& key = search->request.object_keys[index];
+    const std::optional<Extent> pack = parse_pack_key(key);
+    if (pack && pack->pack_story == story) search->named_ranges.push_back({pack->start, pack->end});
+    if (pack || !has_shared_manifest) return post_result(tiers_.runtime, on_located, Result<void>());
+    tiers_.archive.read_summary({.file = parse_object_file(key)}, [=](const Result<FileSummary>& summary) {
+      if (!summary) return on_located(summary.error().code == ErrorCode::kDataLoss ? Result<void>() : summary.error());
+      for (const SegmentFileEntry& entry : summary->entries) {
+        if (entry.story == story) search->named_ranges.push_back({entry.extent.start, entry.extent.end});
+      }
+      on_located({});
+    });
+  };
+  run_operations(tiers_.runtime, search->request.object_keys.size(), kCheckConcurrency, locate_object,
+                 [=](const Result<void>& located) { located ? on_done() : search->responder.send_error(located.error()); });
+}
+
 void LostSegmentService::add_manifest_segments(const SearchPointer& search, Timestamp start) {
   std::deque<Search::Candidate>& unvisited = search->unvisited_extents;
-  while (!unvisited.empty() && search->manifest_segment_count < kMaxManifestSegmentCount) {
+  while (!unvisited.empty()) {
     const Search::Candidate candidate = std::move(unvisited.front());
     unvisited.pop_front();
     const Extent& extent = candidate.extent;
-    if ((extent.end <= start && !candidate.is_in_record) || !extent.file) continue;
+    const bool is_due = search->manifest_segment_count < kMaxManifestSegmentCount && (extent.end > start || candidate.is_in_record);
+    if (!extent.file || !(is_due || search->may_contain_named_file(extent))) continue;
     if (extent.level == 0) {
       search->segments.push_back(candidate);
       ++search->manifest_segment_count;
@@ -164,12 +201,15 @@ void LostSegmentService::check_segments(const SearchPointer& search) {
       if (is_data_loss(intact)) search->lost_extents.push_back(extent);
       on_done();
     };
+    const auto is_named = [search](const Extent& extent) { return search->named_files.contains(extent.file); };
     const auto on_checked = [=, this, copy = segment.joined_copy](const Result<void>& intact) {
-      is_data_loss(intact) && copy ? check_segment(search->request.story, *copy, false, record_result)
+      is_data_loss(intact) && copy ? check_segment(search->request.story, *copy, is_named(*copy), record_result)
                                    : record_result(intact);
     };
     if (!segment.extent.is_archived()) search->merged_bytes += segment.extent.bytes.size_bytes;
-    check_segment(search->request.story, segment.extent, search->merged_bytes <= kMaxVerifiedBytes, on_checked);
+    // An archive object can be copied back, and stops nothing while its summary has the ids.
+    const bool verifies_events = segment.extent.is_archived() ? is_named(segment.extent) : search->merged_bytes <= kMaxVerifiedBytes;
+    check_segment(search->request.story, segment.extent, verifies_events, on_checked);
   };
   run_concurrent_loop(tiers_.runtime, search->segments.size(), kCheckConcurrency, check_candidate, [this, search] {
     search->lost_extents.empty() ? update_catalog(search) : announce_loss(search);

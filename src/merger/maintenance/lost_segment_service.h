@@ -22,7 +22,9 @@ class LostSegmentService {
   void abandon_segments(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
   // Passes `request` to the story's next merger. Returns false if none remains.
   bool forward_request(AbandonLostSegmentsRequest request, const Responder<EmptyReply>& responder);
-  // Adds a bounded number of the segments inside manifests, from `start` on.
+  // Finds the story's ranges in the objects that the request names.
+  void locate_named_objects(const SearchPointer& search, const Task& on_done);
+  // Adds the segments inside manifests: the named ones, and a bounded number of others from `start` on.
   void add_manifest_segments(const SearchPointer& search, Timestamp start);
   // The callback gets what a lost manifest has listed, as far as that still exists.
   void load_or_rebuild_manifest(const SearchPointer& search, const Extent& extent, const Callback<Manifest>& callback);
@@ -31,7 +33,7 @@ class LostSegmentService {
   Timestamp record_detection(const Search& search);
   void announce_loss(const SearchPointer& search);
   void update_catalog(const SearchPointer& search);
-  // Yields kDataLoss if the segment is lost. Without `verifies_events`, it reads only the index and the ids.
+  // Yields kDataLoss if the segment is lost. Without `verifies_events`, it reads only the ids and a merged index.
   void check_segment(StoryId story, const Extent& extent, bool verifies_events, const Callback<void>& callback);
 
   Tiers& tiers_;

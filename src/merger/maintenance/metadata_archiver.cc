@@ -45,7 +45,8 @@ std::optional<FailedProbe> find_unreadable_object(ObjectStore& store, const std:
 MirrorTiming make_mirror_timing(Duration archive_grace) {
   return {.urgent_delay = 100ms,
           .deferred_delay = std::clamp<Duration>(archive_grace / 4, 100ms, 30s),
-          .grace_period = 5min};
+          // MirrorBarrier needs a snapshot that outlasts its wait.
+          .grace_period = std::max<Duration>(5min, 2 * archive_grace)};
 }
 
 }  // namespace

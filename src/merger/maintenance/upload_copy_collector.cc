@@ -55,7 +55,7 @@ void UploadCopyCollector::review_last_copy(const SegmentFileTable& table, const 
   STORYLOG_COVER("merger.upload_copy_kept");
   const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
     if (!is_obsolete || !*is_obsolete) {
-      requester_.request_packs(table.entries);
+      requester_.request_urgent_packs(table.entries);
       return on_done();
     }
     tiers_.mirror_barrier.wait_until_mirrored([this, file = table.file, on_done] {

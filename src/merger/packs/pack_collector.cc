@@ -3,7 +3,6 @@
 #include "core/coverage.h"
 #include "merger/catalog/expiry.h"
 #include "merger/catalog/obsolete_entries.h"
-#include "merger/maintenance/durable_mirror.h"
 #include "merger/packs/pack_plan.h"
 #include "runtime/concurrent_loop.h"
 
@@ -147,7 +146,10 @@ void PackCollector::record_state(Page& page, const ListedPack& pack, const Catal
 }
 
 void PackCollector::finish_page(const PagePointer& page) {
-  if (!page->expired_packs.empty()) delete_packs(std::move(page->expired_packs), expired_files_);
+  if (!page->expired_packs.empty()) {
+    tiers_.mirror_barrier.wait_until_deletable(
+        [this, packs = std::move(page->expired_packs)] { delete_packs(packs, expired_files_); });
+  }
   if (!page->replaced_packs.empty()) delay_deletion(std::move(page->replaced_packs));
   StoryId previous_story;
   for (const ListedPack& pack : page->packs) {
@@ -170,7 +172,7 @@ void PackCollector::finish_page(const PagePointer& page) {
   timer_->start(tiers_.options.collect_interval / kPagesPerInterval, [this, page] { list_page(page->next_start); });
 }
 
-// The proof is repeated after the delay, because the rebuild of a lost manifest may have selected one of the packs.
+// The proof is repeated after all waits, because the rebuild of a lost manifest may have selected one of the packs.
 void PackCollector::delay_deletion(Packs packs) {
   const auto delayed = std::make_shared<Packs>(std::move(packs));
   const auto obsolete = std::make_shared<Packs>();
@@ -190,7 +192,7 @@ void PackCollector::delay_deletion(Packs packs) {
       delete_packs(std::move(*obsolete), replaced_files_);
     });
   };
-  tiers_.mirror_barrier.wait_until_mirrored([this, check_packs] {
+  tiers_.mirror_barrier.wait_until_deletable([this, check_packs] {
     tiers_.session.schedule_task(tiers_.options.replaced_pack_grace_count * tiers_.options.archive_grace, check_packs);
   });
 }
@@ -207,9 +209,7 @@ void PackCollector::delete_packs(Packs packs, std::set<SegmentFileId>& pending_f
                                                on_done();
                                              });
   };
-  wait_until_mirror_is_durable(tiers_, [this, obsolete, delete_pack] {
-    run_concurrent_loop(tiers_.runtime, obsolete->size(), kDeletionConcurrency, delete_pack, [] {});
-  });
+  run_concurrent_loop(tiers_.runtime, obsolete->size(), kDeletionConcurrency, delete_pack, [] {});
 }
 
 }  // namespace storylog

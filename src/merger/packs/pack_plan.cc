@@ -77,8 +77,8 @@ class PackPlanner {
   // Merged extents must not wait for the slower packing of shared objects, so no pack has both.
   void plan_first_pack(size_t first) {
     const Extent& head = extents_[first];
-    if (!is_unpacked(first) || head.end > (head.is_archived() ? rules_.shared_due_through : rules_.overdue_through))
-      return;
+    const Timestamp due_through = head.is_archived() ? rules_.shared_due_through : rules_.overdue_through;
+    if (!is_unpacked(first) || (head.end > due_through && !is_urgent(head, rules_.urgent_range))) return;
     PackSize size;
     size_t end = first;
     do {

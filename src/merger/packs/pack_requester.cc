@@ -1,6 +1,7 @@
 #include "merger/packs/pack_requester.h"
 
 #include "core/coverage.h"
+#include "merger/packs/pack_plan.h"
 #include "metadata/merger_ranking.h"
 
 namespace storylog {
@@ -27,6 +28,13 @@ void PackRequester::request_packs(StoryId story, Timestamp known_end) {
   found_ends_[story] = std::max(found_ends_[story], known_end);
 }
 
+void PackRequester::request_urgent_packs(std::span<const SegmentFileEntry> entries) {
+  for (const auto& [story, extent, source_file] : entries) {
+    request_packs(story, extent.end);
+    urgent_ranges_[story] = join_ranges(urgent_ranges_[story], {extent.start, extent.end});
+  }
+}
+
 void PackRequester::send_requests() {
   std::map<StoryId, PackDemand> demands;
   std::map<StoryId, Timestamp> used_hints;
@@ -45,6 +53,7 @@ void PackRequester::send_requests() {
   }
   unmerged_through_ = std::move(used_hints);
   for (const auto& [story, end] : std::exchange(found_ends_, {})) demands.try_emplace(story, PackDemand{story, end});
+  for (const auto& [story, range] : std::exchange(urgent_ranges_, {})) demands.at(story).urgent_range = range;
 
   std::map<std::string, std::pair<NodeEndpoint, std::vector<PackDemand>>> demands_by_owner;
   for (const auto& [story, demand] : demands) {

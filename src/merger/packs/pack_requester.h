@@ -18,6 +18,8 @@ class PackRequester {
   // Neither is repeated after a failure. The first takes the entries of a shared object, and skips the recent ones.
   void request_packs(std::span<const SegmentFileEntry> entries);
   void request_packs(StoryId story, Timestamp known_end);
+  // Takes the entries of a lost shared object. They are packed whatever their age, and ahead of the migration.
+  void request_urgent_packs(std::span<const SegmentFileEntry> entries);
 
  private:
   void send_requests();
@@ -26,6 +28,7 @@ class PackRequester {
   Tiers& tiers_;
   const MaintenancePolicy& policy_;
   std::map<StoryId, Timestamp> found_ends_;        // Since the last requests.
+  std::map<StoryId, TimeRange> urgent_ranges_;  // Likewise.
   std::map<StoryId, Timestamp> unmerged_through_;  // From the replies about the stories that are overdue.
   std::set<std::string> pending_owners_;
   std::set<std::string> failing_owners_;  // By their last replies.

@@ -26,6 +26,14 @@ Duration get_build_timeout(const PackPlan& plan) {
   return timeout;
 }
 
+// Each source costs requests, so a small one counts as a larger one.
+Duration get_migration_duration(const PackPlan& plan, uint64_t bytes_per_second) {
+  constexpr uint64_t kMinSourceBytes = 64 * kKiB;
+  uint64_t size_bytes = 0;
+  for (const Extent& source : plan.sources) size_bytes += std::max(source.bytes.size_bytes, kMinSourceBytes);
+  return std::chrono::round<Duration>(1.0s * size_bytes / bytes_per_second);
+}
+
 Timestamp get_unmerged_through(const CatalogRecord& record) {
   const auto merged = std::ranges::find_if_not(record.extents, &Extent::is_archived);
   return merged == record.extents.end() ? record.merged_through : merged->start;
@@ -74,11 +82,12 @@ PlanPacksReply PackScheduler::handle_request(const PlanPacksRequest& request) {
       story.overdue_through = std::max(story.overdue_through, demand.end);
       story.overdue_until = now + kFailureLifetime;
     }
+    story.urgent_range = join_ranges(story.urgent_range, demand.urgent_range);
     if (record && demand.end <= record->merged_through) {
       // A backlog makes the record long, and each of its holders repeats the demand.
       if (!story.is_queued[kMainLane] && now >= story.retry_at) review_story(demand.story, *record);
     } else {
-      enqueue_story(demand.story, demand.is_overdue ? kMainLane : kSharedLane);
+      enqueue_story(demand.story, demand.is_overdue || demand.urgent_range.end != Timestamp() ? kMainLane : kSharedLane);
     }
     release_story(demand.story);
   }
@@ -90,7 +99,8 @@ PackRules PackScheduler::make_rules(const Story& story) const {
   const MergerOptions& options = tiers_.options;
   PackRules rules{.permanent_bytes = options.permanent_pack_bytes,
                   .retention = story.retention,
-                  .shared_due_through = tiers_.clock.get_time() - options.get_shared_extent_age()};
+                  .shared_due_through = tiers_.clock.get_time() - options.get_shared_extent_age(),
+ .urgent_range = story.urgent_range};
   if (tiers_.get_monotonic_time() < story.overdue_until) {
     const Duration lookahead = options.get_pack_lookahead();
     rules.overdue_through = story.overdue_through;
@@ -99,10 +109,21 @@ PackRules PackScheduler::make_rules(const Story& story) const {
   return rules;
 }
 
+PackScheduler::Lane PackScheduler::select_lane(const Story& story, const PackPlan& plan) {
+  const auto is_urgent_source = [&](const Extent& source) { return is_urgent(source, story.urgent_range); };
+  return is_shared(plan.sources.front()) && std::ranges::none_of(plan.sources, is_urgent_source) ? kSharedLane : kMainLane;
+}
+
+const Extent* PackScheduler::find_manifest_to_expand(const Story& story, const CatalogRecord& record, Lane lane) const {
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  return lane == kSharedLane ? story.packs.find_manifest_to_expand(record, now)
+                             : story.packs.find_urgent_manifest(record, story.urgent_range, now);
+}
+
 std::vector<PackPlan> PackScheduler::plan_lane(const Story& story, const CatalogRecord& record, Lane lane) const {
   std::vector<PackPlan> plans = story.packs.plan_packs(record, make_rules(story), tiers_.get_monotonic_time());
   std::erase_if(plans,
-                [lane](const PackPlan& plan) { return is_shared(plan.sources.front()) != (lane == kSharedLane); });
+                [&](const PackPlan& plan) { return select_lane(story, plan) != lane; });
   return plans;
 }
 
@@ -110,8 +131,10 @@ void PackScheduler::review_story(StoryId id, const CatalogRecord& record) {
   const Story& story = stories_.at(id);
   const MonotonicTime now = tiers_.get_monotonic_time();
   for (const PackPlan& plan : story.packs.plan_packs(record, make_rules(story), now))
-    enqueue_story(id, is_shared(plan.sources.front()) ? kSharedLane : kMainLane);
-  if (story.packs.find_manifest_to_expand(record, now) != nullptr) enqueue_story(id, kSharedLane);
+    enqueue_story(id, select_lane(story, plan));
+  for (const Lane lane : {kMainLane, kSharedLane}) {
+    if (find_manifest_to_expand(story, record, lane) != nullptr) enqueue_story(id, lane);
+  }
 }
 
 // During a delay, the review at its end queues the story.
@@ -139,6 +162,7 @@ void PackScheduler::release_story(StoryId id) {
 void PackScheduler::start_loads() {
   if (!tiers_.archive.get_status()) return;
   for (const Lane lane : {kMainLane, kSharedLane}) {
+    if (lane == kSharedLane && (!queues_[kMainLane].empty() || tiers_.get_monotonic_time() < shared_lane_paused_until_)) return;
     while (!queues_[lane].empty() && used_slot_counts_[lane] < kSlotCounts[lane]) {
       const StoryId id = queues_[lane].front();
       queues_[lane].pop_front();
@@ -154,7 +178,7 @@ void PackScheduler::load_story(StoryId id, Lane lane) {
     tiers_.catalog.read_record(id, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
       if (!record) return finish_load(id, lane, record.error());
       stories_.at(id).packs.apply_record(**record);
-      lane == kSharedLane ? expand_manifests(descriptor, *record) : start_builds(descriptor, **record, lane);
+      expand_manifests(descriptor, *record, lane);
     });
   };
   read_story_record(tiers_.metadata, id, [=, this](const Result<std::optional<StoryRecord>>& stored) {
@@ -168,15 +192,15 @@ void PackScheduler::load_story(StoryId id, Lane lane) {
   });
 }
 
-void PackScheduler::expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record) {
+void PackScheduler::expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record, Lane lane) {
   const StoryId id = descriptor.id;
-  const Extent* manifest = stories_.at(id).packs.find_manifest_to_expand(*record, tiers_.get_monotonic_time());
-  if (manifest == nullptr) return start_builds(descriptor, *record, kSharedLane);
+  const Extent* manifest = find_manifest_to_expand(stories_.at(id), *record, lane);
+  if (manifest == nullptr) return start_builds(descriptor, *record, lane);
   const auto on_expanded = [=, this, extent = *manifest](const Result<CatalogRecordPointer>& expanded) {
-    if (expanded) return expand_manifests(descriptor, *expanded);
+    if (expanded) return expand_manifests(descriptor, *expanded, lane);
     STORYLOG_LOG(kWarning, "cannot pack a manifest of story {:?}: {}", descriptor.path, expanded.error());
     schedule_review(id, stories_.at(id).packs.mark_unreadable(extent, tiers_.get_monotonic_time()));
-    start_builds(descriptor, *record, kSharedLane);
+    start_builds(descriptor, *record, lane);
   };
   expand_shared_manifest(tiers_, id, *manifest, on_expanded);
 }
@@ -198,6 +222,10 @@ void PackScheduler::start_builds(const StoryDescriptor& descriptor, const Catalo
   for (PackPlan& plan : plan_lane(story, record, lane)) {
     if (used_slot_counts_[lane] == kSlotCounts[lane]) break;
     ++used_slot_counts_[lane];
+    if (lane == kSharedLane) {
+      shared_lane_paused_until_ = std::max(shared_lane_paused_until_, tiers_.get_monotonic_time()) +
+                                  get_migration_duration(plan, tiers_.options.migration_bytes_per_second);
+    }
     const PackId pack{++last_pack_.value};
     const NodeRecord builder = choose_builder(story, plan);
     if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.pack_delegated");

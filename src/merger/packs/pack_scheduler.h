@@ -19,7 +19,8 @@ class PackScheduler {
   explicit PackScheduler(Tiers& tiers);
 
  private:
-  // The packing of shared objects has few slots of its own, so that a migration delays no merged extent.
+  // The packing of shared objects has few slots of its own and a limited rate, and pauses while the main lane has a
+  // backlog, so that a migration delays no merged extent. Urgent shared extents take the main lane.
   enum Lane { kMainLane, kSharedLane, kLaneCount };
 
   struct Story {
@@ -27,6 +28,7 @@ class PackScheduler {
     std::optional<Duration> retention;
     Timestamp overdue_through;
     MonotonicTime overdue_until;  // It lapses unless the holder repeats it, since another merger may be the owner now.
+    TimeRange urgent_range;
     MonotonicTime retry_at;       // No plan starts earlier.
     std::array<bool, kLaneCount> is_queued{};
     int reference_count = 0;  // Of queue entries, loads and delayed plans.
@@ -40,6 +42,8 @@ class PackScheduler {
 
   PlanPacksReply handle_request(const PlanPacksRequest& request);
   PackRules make_rules(const Story& story) const;
+  static Lane select_lane(const Story& story, const PackPlan& plan);
+  const Extent* find_manifest_to_expand(const Story& story, const CatalogRecord& record, Lane lane) const;
   std::vector<PackPlan> plan_lane(const Story& story, const CatalogRecord& record, Lane lane) const;
   // Queues the story in each lane for which `record` shows work.
   void review_story(StoryId id, const CatalogRecord& record);
@@ -49,7 +53,7 @@ class PackScheduler {
 
   void start_loads();
   void load_story(StoryId id, Lane lane);
-  void expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record);
+  void expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record, Lane lane);
   void finish_load(StoryId id, Lane lane, const Result<void>& status);
   void start_builds(const StoryDescriptor& descriptor, const CatalogRecord& record, Lane lane);
   NodeRecord choose_builder(const Story& story, const PackPlan& plan) const;
@@ -67,6 +71,7 @@ class PackScheduler {
   PackId last_pack_;
   bool is_publishing_ = false;
   MonotonicTime failing_until_;  // Set by a failed request to etcd.
+  MonotonicTime shared_lane_paused_until_ = MonotonicTime::min();
   PeriodicTimer timer_;
 };
 

@@ -28,6 +28,13 @@ const Extent* StoryPacks::find_manifest_to_expand(const CatalogRecord& record, M
   return storylog::find_manifest_to_expand(record, [&](const Extent& extent) { return is_unreadable(extent, now); });
 }
 
+const Extent* StoryPacks::find_urgent_manifest(const CatalogRecord& record, const TimeRange& urgent_range, MonotonicTime now) const {
+  const auto manifest = std::ranges::find_if(record.extents, [&](const Extent& extent) {
+    return extent.level > 0 && is_urgent(extent, urgent_range) && !is_unreadable(extent, now);
+  });
+  return manifest != record.extents.end() ? &*manifest : nullptr;
+}
+
 bool StoryPacks::is_unreadable(const Extent& extent, MonotonicTime now) const {
   const auto source = unreadable_sources_.find(extent.end);
   return source != unreadable_sources_.end() && source->second.extent == extent && now < source->second.retry_at;

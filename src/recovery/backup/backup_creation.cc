@@ -8,6 +8,7 @@
 #include "recovery/backup/pack_backup.h"
 #include "recovery/metadata_image.h"
 #include "recovery/pack_search.h"
+#include "recovery/read_cache_store.h"
 #include "storage/object_keys.h"
 
 namespace storylog {
@@ -60,8 +61,8 @@ class BackupPass {
  public:
   BackupPass(ObjectStore& archive, ObjectStore& location, const BackupRequest& request, int pass_index,
              CreationState& result)
-      : archive_(archive),
-        location_(location),
+      : archive_(archive, std::string(kMetadataPrefix.name)),
+        location_(location, fmt::format("{}{}", kStoredObjectPrefix, kMetadataPrefix.name)),
         request_(request),
         result_(result),
         is_metadata_suspect_(result.has_failed_pass || std::ranges::any_of(result.losses,
@@ -111,10 +112,12 @@ class BackupPass {
     backup.manifest.created_at = request_.get_wall_time();
     backup.manifest.lost_object_count = result_.losses.size();
     backup.name = make_backup_name(*names, backup.manifest.created_at, request_.random_bits);
-    Result<void> status = write_backup_indexes(location_, backup);
+    Result<void> status = archive_.check_mounted();
+    if (status) status = write_backup_indexes(location_, backup);
     if (status) status = lock_.check_held();
     if (!status) return status;
     status = write_backup_manifest(location_, backup);
+    if (status) status = location_.check_mounted();
     if (status) status = lock_.confirm_held();
     if (!status) std::ignore = delete_backup_manifest(location_, backup.name);
     return status;
@@ -279,8 +282,8 @@ class BackupPass {
     return has_added;
   }
 
-  ObjectStore& archive_;
-  ObjectStore& location_;
+  ReadCacheStore archive_;
+  ReadCacheStore location_;
   const BackupRequest& request_;
   CreationState& result_;
   const bool is_metadata_suspect_;

@@ -2,6 +2,7 @@
 
 #include "recovery/backup/backup_subtrees.h"
 #include "recovery/backup/manifest_store.h"
+#include "recovery/backup/subtree_check.h"
 #include "recovery/pack_search.h"
 #include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
@@ -30,7 +31,7 @@ class StoryCopier {
         story_(story),
         expired_through_(expired_through),
         archive_cursor_(context.archive, story),
-        location_cursor_(context.location, story, kStoredObjectPrefix) {}
+        checker_(context.location, story) {}
 
   // Returns whether `objects` now have every pack of `extents` intact, at any level.
   Result<bool> copy_extents(std::vector<Extent> extents, BackupObjects& objects) {
@@ -53,9 +54,17 @@ class StoryCopier {
            });
   }
 
+  Result<void> copy_listed_packs(const std::vector<ListedPack>& packs, BackupObjects& objects) {
+    Sources sources;
+    for (const ListedPack& pack : packs) {
+      if (auto added = add_listed_sources(pack, sources); !added) return added;
+    }
+    return copy_objects(sources, objects);
+  }
+
  private:
   Result<bool> copy_tree(const Extent& extent, BackupObjects& objects) {
-    if (reuse_tree(extent, objects)) return true;
+    if (Result<bool> is_reused = reuse_tree(extent, objects); !is_reused || *is_reused) return is_reused;
     // The children come first, because the cursors' keys ascend that way.
     Result<Manifest> manifest = read_archived_manifest(context_.archive, story_, extent);
     if (!manifest && manifest.error().code == ErrorCode::kDataLoss) {
@@ -77,6 +86,7 @@ class StoryCopier {
     for (auto& [key, child] : children) {
       subtree.object_count += child.count_archive_objects();
       subtree.size_bytes += child.count_archive_bytes();
+      subtree.listing_digest += compute_listing_digest(child);
       index.objects.push_back(std::move(child));
     }
     Result<BackupObject> stored =
@@ -89,16 +99,19 @@ class StoryCopier {
 
   // The manifest's file id is random, so it has the same subtree in every history of the cluster. Only its expiry may
   // differ.
-  bool reuse_tree(const Extent& extent, BackupObjects& objects) const {
+  Result<bool> reuse_tree(const Extent& extent, BackupObjects& objects) {
     const BackupObjects& previous = context_.previous_objects;
     const auto index = previous.find(make_pack_key(extent, kSubtreeSuffix));
     if (index == previous.end() || !index->second.subtree || !index->second.subtree->is_complete ||
         index->second.subtree->expired_through > std::max(expired_through_, extent.start))
       return false;
     const std::string stem = make_pack_key(extent, ".");
-    for (auto object = previous.lower_bound(stem); object != previous.end() && object->first.starts_with(stem);
-         ++object)
-      objects.insert(*object);
+    const auto first = previous.lower_bound(stem);
+    auto last = first;
+    for (; last != previous.end() && last->first.starts_with(stem); ++last) {
+      if (Result<bool> is_stored = checker_.is_stored(last->second); !is_stored || !*is_stored) return is_stored;
+    }
+    objects.insert(first, last);
     return true;
   }
 
@@ -121,15 +134,21 @@ class StoryCopier {
   }
 
   Result<void> add_sources(const Extent& pack, Sources& sources) {
-    const Result<std::vector<ObjectInfo>> listed = archive_cursor_.find_objects(pack);
-    const Result<std::vector<ObjectInfo>> stored = listed ? location_cursor_.find_objects(pack) : listed;
+    Result<std::vector<ObjectInfo>> listed = archive_cursor_.find_objects(pack);
+    return listed ? add_listed_sources({pack, std::move(*listed)}, sources) : listed.error();
+  }
+
+  Result<void> add_listed_sources(const ListedPack& pack, Sources& sources) {
+    const Result<std::span<const ObjectInfo>> stored = checker_.list_stored_range(pack.name.end - Duration(1), pack.name.end);
     if (!stored) return stored.error();
-    for (const ObjectInfo& object : *listed) {
-      if (!object.key.ends_with(kTemporaryKeySuffix)) sources[object.key] = {pack.file, object};
+    for (const ObjectInfo& object : pack.objects) {
+      if (!object.key.ends_with(kTemporaryKeySuffix)) sources[object.key] = {pack.name.file, object};
     }
+    const std::string stem = make_pack_key(pack.name, ".");
     for (const ObjectInfo& object : *stored) {
       const std::optional<BackupObject> copy = context_.copier.parse_reusable_key(object);
-      if (copy && !copy->key.ends_with(kSubtreeSuffix)) sources[copy->key].stored_copies.push_back(*copy);
+      if (copy && copy->key.starts_with(stem) && !copy->key.ends_with(kSubtreeSuffix))
+        sources[copy->key].stored_copies.push_back(*copy);
     }
     return {};
   }
@@ -174,7 +193,7 @@ class StoryCopier {
   const StoryId story_;
   const Timestamp expired_through_;
   PackCursor archive_cursor_;
-  PackCursor location_cursor_;
+  SubtreeChecker checker_;
 };
 
 }  // namespace
@@ -186,11 +205,7 @@ Result<BackupObjects> copy_story_packs(const PackBackupContext& context, StoryId
   // This listing comes last, so it has the replacement of every temporary pack that was already gone.
   const Result<PackListing> listing = list_recent_packs(context.archive, story, record);
   if (!listing) return listing.error();
-  if (listing->unexplained_packs.empty()) return objects;
-  std::vector<Extent> extents;
-  for (const ListedPack& pack : listing->unexplained_packs) extents.push_back(pack.name);
-  const Result<bool> copied = StoryCopier(context, story, record.expired_through).copy_extents(extents, objects);
-  if (!copied) return copied.error();
+  if (auto copied = copier.copy_listed_packs(listing->unexplained_packs, objects); !copied) return copied.error();
   return objects;
 }
 

@@ -9,7 +9,7 @@ struct PackBackupContext {
   ObjectStore& archive;
   ObjectStore& location;
   ObjectCopier& copier;
-  const BackupObjects& previous_objects;  // Of a backup that the lock protects. Its complete subtrees are not visited.
+  const BackupObjects& previous_objects;  // Of a backup that the lock protects. Its complete subtrees are only listed.
   // Returns whether a stored copy of the pack may be damaged. Thread-safe.
   std::function<bool(SegmentFileId)> needs_new_copy;
 };

@@ -116,13 +116,13 @@ Result<ClusterId> find_archive_cluster(const ArchiveOptions& options, Runtime& r
 }
 
 Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& options, Runtime& runtime,
-                                                          ClusterId cluster) {
+                                                          ClusterId cluster, MarkerChecks checks) {
   Result<std::vector<ArchiveMember>> members = create_members(options, runtime);
   if (!members) return members.error();
   if (members->empty()) return nullptr;
   const Result<ClusterId> owner = cluster ? cluster : read_archive_cluster(*members);
   if (!owner) return owner.error();
-  return create_partitioned_object_store(std::move(*members), *owner);
+  return create_partitioned_object_store(std::move(*members), LocationOwner::make_archive(*owner), checks);
 }
 
 }  // namespace storylog

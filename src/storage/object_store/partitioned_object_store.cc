@@ -1,6 +1,7 @@
 #include "storage/object_store/partitioned_object_store.h"
 
 #include <algorithm>
+#include <atomic>
 #include <charconv>
 
 #include "core/hash.h"
@@ -43,8 +44,8 @@ Result<std::vector<ObjectInfo>> list_valid_range(ObjectStore& store, const std::
 
 class PartitionedObjectStore final : public ObjectStore {
  public:
-  PartitionedObjectStore(std::vector<ArchiveMember> members, LocationOwner owner)
-      : members_(std::move(members)), owner_(std::move(owner)) {}
+  PartitionedObjectStore(std::vector<ArchiveMember> members, LocationOwner owner, MarkerChecks checks)
+      : members_(std::move(members)), owner_(std::move(owner)), checks_(checks), samples_(members_.size()) {}
 
   Result<void> initialize_store() override {
     for (size_t index = 0; index < members_.size(); ++index) {
@@ -54,8 +55,9 @@ class PartitionedObjectStore final : public ObjectStore {
   }
 
   Result<void> check_mounted() override {
-    for (const ArchiveMember& member : members_) {
-      if (Result<void> result = member.store->check_mounted(); !result) return result;
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (auto result = is_sampled(index) ? check_marker(index) : members_[index].store->check_mounted(); !result)
+        return result;
     }
     return {};
   }
@@ -123,7 +125,7 @@ class PartitionedObjectStore final : public ObjectStore {
     std::vector<std::string> names;
     for (size_t index = 0; index < members_.size(); ++index) {
       const auto listing =
-          call_between_marker_checks(index, [&](ObjectStore& store) { return store.list_subdirectories(prefix); });
+          call_member(index, [&](ObjectStore& store) { return store.list_subdirectories(prefix); });
       if (!listing) return listing.error();
       names.insert(names.end(), listing->begin(), listing->end());
     }
@@ -131,6 +133,11 @@ class PartitionedObjectStore final : public ObjectStore {
   }
 
  private:
+  struct Sample {
+    std::atomic<uint64_t> request_count;
+    std::atomic<bool> has_marker;  // At the last check.
+  };
+
   static Result<void> validate_prefix(const std::string& prefix) {
     if (!prefix.ends_with('/')) return make_error(ErrorCode::kInvalidArgument, "prefix={:?} must end with '/'", prefix);
     return validate_key(prefix.substr(0, prefix.size() - 1));
@@ -141,7 +148,7 @@ class PartitionedObjectStore final : public ObjectStore {
     if (auto valid = validate_prefix(prefix); !valid) return valid.error();
     std::vector<ObjectInfo> objects;
     for (size_t index = 0; index < members_.size(); ++index) {
-      const auto listing = call_between_marker_checks(index, list);
+      const auto listing = call_member(index, list);
       if (!listing) return listing.error();
       // Other tools leave keys that no other call accepts, such as the placeholders of directories.
       std::ranges::copy_if(*listing, std::back_inserter(objects),
@@ -175,10 +182,16 @@ class PartitionedObjectStore final : public ObjectStore {
     return put_marker(store, marker_key);
   }
 
+  bool is_sampled(size_t index) const {
+    return checks_ == MarkerChecks::kSampled && !members_[index].store->can_be_unmounted();
+  }
+
   Result<void> check_marker(size_t index) {
     const Result<std::string> marker = members_[index].store->read_object(get_marker_key(index), 0, 1);
     // Only the name is evidence, so a truncated marker counts too.
-    if (marker || marker.error().code == ErrorCode::kDataLoss) return {};
+    const bool is_present = marker || marker.error().code == ErrorCode::kDataLoss;
+    samples_[index].has_marker = is_present;
+    if (is_present) return {};
     if (marker.error().code != ErrorCode::kNotFound) return Error{ErrorCode::kUnavailable, marker.error().message};
     return make_error(
         ErrorCode::kUnavailable, "{} location={} lacks marker={}: {}", get_location_kind(), members_[index].location,
@@ -200,13 +213,23 @@ class PartitionedObjectStore final : public ObjectStore {
   }
 
   template <typename Operation>
+  std::invoke_result_t<Operation, ObjectStore&> call_member(size_t index, const Operation& operation) {
+    constexpr uint64_t kSampleInterval = 32;
+    Sample& sample = samples_[index];
+    if (is_sampled(index) && sample.request_count++ % kSampleInterval != 0 && sample.has_marker) return operation(*members_[index].store);
+    return call_between_marker_checks(index, operation);
+  }
+
+  template <typename Operation>
   Result<void> modify_object(const std::string& key, const Operation& operation) {
     if (Result<void> result = validate_key(key); !result) return result;
-    return call_between_marker_checks(get_member_index(key), operation);
+    return call_member(get_member_index(key), operation);
   }
 
   const std::vector<ArchiveMember> members_;
   const LocationOwner owner_;
+  const MarkerChecks checks_;
+  std::vector<Sample> samples_;  // Indexed like `members_`.
 };
 
 }  // namespace
@@ -260,8 +283,8 @@ Result<ClusterId> read_member_cluster(const ArchiveMember& member) {
   return make_error(ErrorCode::kNotFound, "location={} holds no storylog archive", member.location);
 }
 
-std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner) {
-  return std::make_unique<PartitionedObjectStore>(std::move(members), std::move(owner));
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner, MarkerChecks checks) {
+  return std::make_unique<PartitionedObjectStore>(std::move(members), std::move(owner), checks);
 }
 
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster) {

@@ -26,13 +26,21 @@ struct LocationOwner {
   std::string make_marker_key(size_t member_index, size_t member_count) const;
 };
 
+// When a store checks the marker of a bucket. That of a directory is always checked as with kEachRequest.
+enum class MarkerChecks {
+  kEachRequest,  // Before and after each put, deletion and listing.
+  // Around the first and every 32nd of them, and in check_mounted, which the caller needs before it relies on their
+  // results. It saves two of three requests of an offline command.
+  kSampled,
+};
+
 // Assigns each key to one of `members` by its hash, and rejects invalid keys. Requires at least one member.
 //
 // initialize_store writes a marker object to each member, whose key names the owner, the member's index and the
 // member count. A member without its marker is kUnavailable for puts, deletions and listings, and never reports
 // kNotFound. That covers a missing mount, a directory that is not shared, another cluster's bucket, and a reordered,
 // extended or shortened member list. A member's address may change.
-std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner);
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner, MarkerChecks checks = MarkerChecks::kEachRequest);
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster);
 
 // Return whether `key` is a marker of any cluster, or of any unfinished restore.

@@ -167,6 +167,22 @@ TEST_F(MinioTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
   }
 }
 
+TEST_F(MinioTest, StoreWithSampledChecksStillFindsThatItsMarkerIsGone) {
+  start_minio({"first"});
+  options_.s3.buckets = {"first"};
+  const auto open_store = [this] { return *create_archive_store(options_, runtime_, {1}, MarkerChecks::kSampled); };
+  EXPECT_THAT(open_store()->put_object("a/0", "x"), FailsWith(kUnavailable, "lacks marker"));
+  ASSERT_TRUE(create_store()->initialize_store());
+  const std::array stores = {open_store(), open_store(), open_store()};
+  for (const auto& store : stores) ASSERT_TRUE(store->list_objects("a/"));
+  const std::string marker_key = LocationOwner::make_archive({1}).make_marker_key(0, 1);
+  ASSERT_TRUE(create_members(options_, runtime_)->front().store->delete_object(marker_key));
+  EXPECT_THAT(stores[0]->read_object("a/0", 0, 1), FailsWith(kUnavailable, "lacks marker"));
+  EXPECT_THAT(stores[1]->check_mounted(), FailsWith(kUnavailable, "lacks marker"));
+  for (int index = 1; index < 32; ++index) ASSERT_TRUE(stores[2]->list_objects("a/"));
+  for (const auto& store : stores) EXPECT_THAT(store->list_objects("a/"), FailsWith(kUnavailable, "lacks marker"));
+}
+
 TEST_F(MinioTest, MarkerOfASecondClusterInAnyBucketIsRefused) {
   start_minio({"first", "second"});
   options_.s3.buckets = {"first", "second"};

@@ -94,7 +94,7 @@ class BackupContentTest : public testing::Test {
     const Result<std::vector<StoryId>> stories = list_pack_stories(store_);
     for (const StoryId story : *stories) {
       const Result<StoryPacks> packs = find_story_packs(store_, story, *image_.get_catalog_version(story).record);
-      for (const ArchivedTable& table : packs->tables) input.files.add_archived_file(table);
+      input.files.add_story_packs(story, *packs);
     }
     return MetadataImage(rebuild_metadata(std::move(input), &store_)->values);
   }

@@ -426,6 +426,7 @@ TEST_F(BackupContentTest, EntryThatOnlyASmallerSuccessorHasIsNoLoss) {
 }
 
 TEST_F(BackupContentTest, RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies) {
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}});  // An earlier release's archive would vouch for neither.
   const Extent intact = store_segment(story_, 0, 10);
   get_object(store_segment(story_, 0, 10))[0] ^= 1;
   EXPECT_THAT(list_lost_keys(), IsEmpty());

@@ -171,18 +171,54 @@ TEST_F(BackupTest, AbandonedSegmentIsAbsentWithoutLastRestoreAndLostExtent) {
   EXPECT_EQ(read_backup("latest"), store_.get_objects());
 }
 
-// The fault model's limit: the union has the same bytes as two copies of one history whose story was idle meanwhile.
-TEST_F(BackupTest, UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent) {
-  image_.get_values().at(kClusterKey).front() = 3;
-  const Extent abandoned = store_segment(story_, 10, 30);
-  store_snapshot({0, {100}}, 20);
-  image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(40)});
-  ASSERT_TRUE(write_mirror_object(store_, {.position = {0, {150}}, .values = image_.get_values()}));
+// A copy of an archive of 0.4.0. Its cluster ran until 31 s, was rolled back to 10 s, and ran again from 35 s to 40 s.
+class MixedHistoryTest : public BackupTest {
+ protected:
+  MixedHistoryTest() {
+    image_.get_values().at(kClusterKey).front() = 3;
+    store_snapshot({0, {100}}, 20);
+    image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(40)});
+    revision_ = 150;
+    std::erase_if(store_.get_objects(), [](const auto& object) { return object.first.starts_with("empty-tails/"); });
+  }
+};
+
+TEST_F(MixedHistoryTest, AbandonedEventsDoNotReturn) {
+  store_segment(story_, 10, 20);
+  store_segment(story_, 20, 30);
+  expect_story(story_, {first_});
   EXPECT_THAT(load_archive_content(store_, {.accepts_unverified_history = false}),
               FailsWith(ErrorCode::kInvalidArgument, "--unverified-history"));
   const Backup backup = make_backup().backup;
   EXPECT_TRUE(backup.manifest.has_unverified_history);
-  EXPECT_THAT(load_story(backup).catalog.extents, ElementsAre(first_, abandoned));
+  EXPECT_THAT(load_story(backup).catalog.extents, ElementsAre(first_));
+}
+
+TEST_F(MixedHistoryTest, AbandonedSegmentDoesNotReplaceAMergedExtentThatTheCopyLacks) {
+  store_segment(story_, 10, 30);
+  Extent merged = make_merged_loss(10, 36);
+  merged.is_lost = false;
+  publish_extents(story_, {first_, merged});
+  const Extent later = store_segment(story_, 36, 45);
+  expect_story(story_, {first_, make_lost_extent(make_time(10), make_time(36)), later});
+}
+
+TEST_F(MixedHistoryTest, SegmentsOfTheLiveHistoryAreUsedAlthoughTheMirrorLacksThem) {
+  store_segment(story_, 10, 30);
+  Extent merged = make_merged_loss(10, 15);
+  merged.is_lost = false;
+  publish_extents(story_, {first_, merged});
+  std::vector extents = {first_, store_segment(story_, 10, 15)};
+  expect_story(story_, extents);
+  // A merger with a backlog has written these after the mirror.
+  for (const auto& [start, end] : {std::pair(15, 22), {22, 28}, {28, 41}})
+    extents.push_back(store_segment(story_, start, end));
+  expect_story(story_, extents);
+}
+
+// The fault model's limit: an abandoned segment that seems newer than the mirror has the same bytes as a live one.
+TEST_F(MixedHistoryTest, AbandonedEventsReturnIfTheClocksWereSetBackBelowThem) {
+  expect_story(story_, {first_, store_segment(story_, 10, 45)});
 }
 
 TEST_F(BackupTest, ArchiveThatIsRestoredDuringThePassDoesNotMixWithItsPredecessor) {

@@ -87,10 +87,16 @@ class PackArchiveTest : public BackupTest {
     };
   }
 
+  // The listings of the location's packs go to `stored_pack_listing_count_` instead.
   size_t count_requests(const Task& operation) {
     std::atomic<size_t> count = 0;
-    archive_.before_request = location_.before_request = [&](std::string_view, const std::string& key) {
-      count += key.find("locks/") == std::string::npos ? 1 : 0;
+    stored_pack_listing_count_ = 0;
+    archive_.before_request = location_.before_request = [&](std::string_view method, const std::string& key) {
+      if (method == "list" && key.starts_with("objects/packs/")) {
+        ++stored_pack_listing_count_;
+      } else if (key.find("locks/") == std::string::npos) {
+        ++count;
+      }
       return Result<void>();
     };
     operation();
@@ -130,6 +136,7 @@ class PackArchiveTest : public BackupTest {
   std::vector<Extent> extents_;  // Of the story's record.
   std::vector<Extent> packs_;    // Its permanent segments.
   int end_seconds_ = 0;
+  size_t stored_pack_listing_count_ = 0;
 };
 
 TEST_F(PackArchiveTest, FindsThePacksThatContinueOrReplaceThoseOfAnOutdatedMirror) {
@@ -176,8 +183,11 @@ TEST_F(PackArchiveTest, RequestsDoNotGrowWithTheHistory) {
   extend_history(64);
   const std::vector<size_t> short_counts = measure_requests();
   EXPECT_EQ(short_counts[0], 1);
+  const size_t short_listing_count = stored_pack_listing_count_;
   extend_history(1024 - 65);
   EXPECT_EQ(measure_requests(), short_counts);
+  // Only a listing can show that the location still has the old packs.
+  EXPECT_LE(stored_pack_listing_count_, short_listing_count + stored_objects_.size() / 1000);
 }
 
 TEST_F(PackArchiveTest, NewPackIsUnconfirmedWhileItsPublicationWouldDiscardACopy) {
@@ -346,6 +356,41 @@ TEST_F(PackArchiveTest, DamageBelowAManifestIsNamedAndAFullBackupRepairsIt) {
   }
 }
 
+TEST_F(PackArchiveTest, BackupCopiesAgainWhateverTheLocationHasLostOfAReusedSubtree) {
+  extend_history(65);
+  make_backup();
+  const Objects intact_objects = stored_objects_;
+  size_t index = 0;
+  for (const auto& [key, content] : intact_objects) {
+    // The packs are sampled, and each object of a manifest is taken.
+    if (!key.starts_with("objects/packs/") || (++index % 7 != 0 && key.find("-00ff-") != std::string::npos)) continue;
+    index % 2 == 0 ? void(stored_objects_.erase(key)) : stored_objects_.at(key).pop_back();
+    make_backup();
+    ASSERT_EQ(read_backup("latest"), store_.get_objects()) << key;
+  }
+}
+
+TEST_F(PackArchiveTest, StoredRivalOfTheSameSizeDoesNotHideALostPack) {
+  extend_history(16);
+  make_backup();
+  const auto stored = stored_objects_.upper_bound("objects/" + make_archive_key(packs_[5]));
+  Extent rival = packs_[5];
+  rival.file = {++file_count_};
+  stored_objects_.emplace("objects/" + make_archive_key(rival) + stored->first.substr(stored->first.rfind('.')), stored->second);
+  EXPECT_EQ(make_backup().copied_object_count, 0);
+  stored_objects_.erase(stored);
+  EXPECT_EQ(make_backup().copied_object_count, 1);
+  EXPECT_EQ(read_backup("latest"), store_.get_objects());
+}
+
+TEST_F(PackArchiveTest, BackupReportsAPackThatBothTheArchiveAndTheLocationHaveLost) {
+  extend_history(16);
+  make_backup();
+  stored_objects_.erase(stored_objects_.upper_bound("objects/" + make_archive_key(packs_[5])));
+  delete_pack(packs_[5]);
+  EXPECT_EQ(try_backup()->losses.at(0).object_key, make_archive_key(packs_[5]));
+}
+
 TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
   extend_history(6);
   const Objects older_objects = store_.get_objects();
@@ -369,6 +414,52 @@ TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
     EXPECT_EQ(objects, expected);
     ASSERT_TRUE((*archive)->put_object("ids/0000000000000002/file", "content"));
   }
+}
+
+// The mirror predates the migration of four segments, and the objects of their manifests stay for other stories.
+class OutdatedManifestTest : public PackArchiveTest {
+ protected:
+  OutdatedManifestTest() {
+    for (; end_seconds_ < 90; end_seconds_ += 10)
+      segments_.push_back(store_segment(story_, end_seconds_, end_seconds_ + 10));
+    for (auto first = segments_.begin(); first != segments_.end(); first += 3)
+      manifests_.push_back(store_manifest({first, first + 3}));
+    extents_ = {store_manifest(manifests_)};
+    publish_mirror();
+    pack_ = store_pack(story_, 0, 40, 1);
+  }
+
+  void delete_packed_segments() {
+    for (int index = 0; index < 4; ++index) delete_object_and_summary(segments_[index]);
+  }
+
+  std::vector<Extent> segments_;
+  std::vector<Extent> manifests_;
+  Extent pack_;
+};
+
+TEST_F(OutdatedManifestTest, PackReplacesTheDeletedSegments) {
+  delete_packed_segments();
+  expect_story(story_, {pack_, segments_[4], segments_[5], manifests_[2]});
+  EXPECT_THAT(list_losses(), IsEmpty());
+  make_backup();
+  EXPECT_EQ(read_backup("latest"), store_.get_objects());
+}
+
+TEST_F(OutdatedManifestTest, SegmentsThatExistArePreferredToAPackThatMayBeUnverified) {
+  segments_.resize(6);
+  segments_.push_back(manifests_[2]);
+  expect_story(story_, segments_);
+}
+
+TEST_F(OutdatedManifestTest, ReplayThatSkipsTheSharedObjectsFindsThePack) {
+  for (int index = 0; index < 300; ++index) store_segment({.id = {9}, .path = "c/other"}, index, index + 1);
+  delete_packed_segments();
+  std::vector<int> expected = list_expected_seconds();
+  std::erase_if(expected, [](int second) { return second > 40 && second % 10 != 0; });
+  const Result<std::vector<int>> seconds = replay_story(archive_);
+  ASSERT_TRUE(seconds) << seconds.error().message;
+  EXPECT_EQ(*seconds, expected);
 }
 
 }  // namespace

@@ -89,6 +89,26 @@ TEST_F(ArchiveLoss, LostObjectFailsOnlyTheRetriesOfItsOwnGeneratedIds) {
   EXPECT_EQ(append_ids({"lost"}).at(0)->timestamp, lost_timestamp);
 }
 
+TEST_F(ArchiveLoss, DamagedBlockFailsNoRetryOfAGeneratedIdInALaterBlockOfItsPack) {
+  options_.archive_after = 2min;
+  start_cluster();
+  append_events(100, 16 * kKiB, false);
+  const std::string damaged_id(decode_event_record(expected_records_.data()).operation_id);
+  simulator_.run_for(1min);
+  const size_t offset = expected_records_.size();
+  append_events(100, 16 * kKiB, false);
+  const EventView event = decode_event_record(expected_records_.data() + offset);
+  simulator_.run_for(1min);
+  wait_until_archived();
+  ASSERT_EQ(get_catalog_record().extents.size(), 1);
+  objects_.at(get_object_key()).front() ^= 1;
+  restart_nodes();
+  // These retries have other payloads, so an original that is found is a conflict.
+  const std::vector<AppendResult> results = append_ids({damaged_id, std::string(event.operation_id)});
+  EXPECT_EQ(results.at(0).error().code, ErrorCode::kDataLoss);
+  EXPECT_EQ(results.at(1).error().code, ErrorCode::kOperationIdConflict) << results.at(1).error().message;
+}
+
 TEST_F(ArchiveLoss, LostRegistryObjectsCostNothingWhileAMergerIsStopped) {
   start_cluster();
   simulator_.run_for(30s);

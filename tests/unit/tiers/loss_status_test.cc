@@ -1,6 +1,5 @@
 // The status after an operator has accepted the loss of segment files.
-#include <gtest/gtest-spi.h>
-
+#include "recovery/archive_verification.h"
 #include "schema/admin_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -83,10 +82,23 @@ TEST_F(LossStatusTest, FailedReadOfTheCatalogTurnsNoMovedSegmentIntoALoss) {
   expect_all_events();
 }
 
-// See journal/bugs/lost-object-cannot-be-accepted.md.
-TEST_F(LossStatusTest, KnownIssueAcceptedLossOfAnArchiveObjectStaysInTheStatus) {
-  accept_loss_of_archive_object();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(fetch_problems(), testing::IsEmpty()), "missing or damaged");
+TEST_F(LossStatusTest, NamedArchiveObjectIsGivenUpAlthoughItsSummaryExists) {
+  const auto object = accept_loss_of_archive_object();
+  ASSERT_THAT(fetch_problems(), testing::Contains(testing::HasSubstr(object.key())));
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{.path = "*", .object_keys = {object.key()}}));
+  wait_for_problems(testing::IsEmpty());
+  EXPECT_EQ(get_replay_error(), ErrorCode::kDataLoss);
+  simulator_.run_for(10s);
+  EXPECT_THAT(verify_archive(store_)->losses, testing::IsEmpty());
+}
+
+TEST_F(LossStatusTest, NamedArchiveObjectThatIsIntactStays) {
+  start_and_archive_events();
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{.path = kStoryPath, .object_keys = {get_object_key()}}));
+  expect_all_events();
+  const auto refused = call_coordinator(AcceptStoryLossRequest{.path = kStoryPath, .object_keys = {"packs/"}});
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().code, ErrorCode::kInvalidArgument);
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
+#include "merger/files/pack_objects.h"
 #include "schema/admin_messages.h"
+#include "storage/segment/segment_reader.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
@@ -46,9 +48,10 @@ class LostManifestSegment : public ArchiveCluster {
     simulator_.run_for(10s);
   }
 
-  void accept_loss() {
+  void accept_loss(const std::vector<std::string>& object_keys = {}) {
+    const AcceptStoryLossRequest request{.path = kStoryPath, .object_keys = object_keys};
     ASSERT_TRUE(wait_for_result<AcceptStoryLossRequest::Reply>(
-        [&](auto callback) { session_->call_coordinator(AcceptStoryLossRequest{kStoryPath}, 1min, callback); }));
+        [&](auto callback) { session_->call_coordinator(request, 1min, callback); }));
   }
 
   void expect_original_timestamp(size_t index) {
@@ -67,6 +70,15 @@ class LostManifestSegment : public ArchiveCluster {
     const Extent manifest = get_catalog_record().extents.at(0);
     ASSERT_EQ(manifest.level, level);
     lose_object(manifest);
+  }
+
+  // Stores the content of `pack` again, as an owner that has lost the race for its publication.
+  Extent store_rival(const Extent& pack, uint64_t file, uint8_t generation = kPermanentGeneration) {
+    const std::string bytes(get_section(objects_.at(make_archive_key(pack)), pack.bytes));
+    std::vector<EncodedSegment> segments = {*verify_segment(bytes, layout_.story.id, pack)};
+    const EncodedUpload rival = encode_pack(layout_.story, {&pack, 1}, std::move(segments), generation, {file});
+    EXPECT_TRUE(write_upload(store_, rival));
+    return rival.get_first_extent();
   }
 
   std::vector<Timestamp> timestamps_;
@@ -161,6 +173,34 @@ TEST_F(LostManifestSegment, StatusNoLongerListsARebuiltManifest) {
   ASSERT_THAT(fetch_problems(), lists_loss);
   accept_loss();
   wait_for_problems(testing::Not(lists_loss));
+}
+
+TEST_F(LostManifestSegment, ARebuiltManifestHasNoDamagedOrTemporaryRivalOfAnIntactPack) {
+  archive_segments(3);
+  const std::vector<Extent> packs = get_catalog_record().extents;
+  archive_segments(kManifestFanOut);
+  objects_.at(make_archive_key(store_rival(packs.at(0), 1))).front() ^= 1;
+  store_rival(packs.at(1), 2, /*generation=*/1);
+  objects_.at(make_archive_key(packs.at(2))).back() ^= 1;  // Only its table is damaged.
+  lose_manifest(1);
+  accept_loss();
+  std::vector<Extent> extents = get_catalog_record().extents;
+  extents.resize(packs.size());
+  EXPECT_EQ(extents, packs);
+}
+
+TEST_F(LostManifestSegment, ANamedPackInsideAManifestIsGivenUpWhileTheIdIndexIsIntact) {
+  archive_segments(3);
+  const Extent lost = get_catalog_record().extents.at(1);
+  archive_segments(kManifestFanOut);
+  objects_.erase(make_archive_key(lost));
+  accept_loss();
+  ASSERT_EQ(get_catalog_record().lost_through, Timestamp());
+  accept_loss({make_archive_key(lost)});
+  EXPECT_EQ(get_catalog_record().extents.at(1), make_lost_extent(lost.start, lost.end));
+  EXPECT_EQ(std::ranges::count(get_catalog_record().extents, true, &Extent::is_lost), 1);
+  expect_original_timestamp(0);
+  expect_original_timestamp(2);
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // No object leaves the archive before the archive's mirror explains its absence.
-#include <gtest/gtest-spi.h>
-
 #include "recovery/archive_verification.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -69,18 +67,54 @@ TEST_F(StalledMirror, PowerLossAfterADeletionIsNoLoss) {
   expect_no_loss();
 }
 
-TEST_F(StalledMirror, KnownIssueDeletionFreesSpaceInAFullArchive) {
+// The first power loss drops the mirror objects in whose grace period the deletion waits, and a merger replaces them.
+TEST_F(StalledMirror, TwoPowerLossesAroundADeletionAreNoLoss) {
+  constexpr Duration kStep = 100ms;
+  options_.archive_grace = MergerOptions().archive_grace;
+  start_and_archive_events({.retention = 10min});
+  const std::string key = get_object_key();
+  std::map<std::string, Duration> object_ages;
+  const auto run_step = [&] {
+    simulator_.run_for(kStep);
+    for (const auto& object : objects_) object_ages[object.first] += kStep;
+  };
+  const auto cut_power = [&] {
+    std::erase_if(objects_, [&](const auto& object) {
+      return object.first.starts_with("metadata/") && object_ages.at(object.first) < options_.archive_grace;
+    });
+  };
+  for (int step = 0; step * kStep < 20min && get_catalog_record().expired_through < end_; ++step) run_step();
+  for (int step = 0; step * kStep < 40s; ++step) run_step();
+  ASSERT_TRUE(objects_.contains(key));
+  cut_power();
+  for (int step = 0; step * kStep < 20min && objects_.contains(key); ++step) run_step();
+  ASSERT_FALSE(objects_.contains(key));
+  cut_power();
+  expect_no_loss();
+}
+
+TEST_F(StalledMirror, DeletionFreesSpaceInAFullArchive) {
   start_and_archive_events();
   const std::string key = get_object_key();
   store_.set_full(true);
   ASSERT_TRUE(wait_for_result<DeleteStoryRequest::Reply>([&](auto callback) {
     session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback);
   }));
-  simulator_.run_for(3min);
-  const bool is_deleted = !objects_.contains(key);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_deleted), "is_deleted");
+  EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(key); }, 3min));
   store_.set_full(false);
-  EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(key); }));
+  simulator_.run_for(5s);
+  expect_no_loss();
+}
+
+TEST_F(StalledMirror, ExpiryFreesSpaceInAFullArchiveAndKeepsTheOtherObjects) {
+  start_and_archive_events({.retention = 3min});
+  const std::string key = get_object_key();
+  const size_t initial_count = count_archive_objects();
+  store_.set_full(true);
+  EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(key); }, 10min));
+  EXPECT_GE(get_catalog_record().expired_through, end_);
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_archive_objects(), initial_count - 1);
 }
 
 }  // namespace

@@ -1,11 +1,14 @@
 // The shared objects, manifests and upload copies of earlier releases become packs.
+#include "archive_reader/archive_replay.h"
 #include "client/admin_operations.h"
 #include "core/coverage.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
+#include "recovery/archive_verification.h"
 #include "schema/admin_messages.h"
+#include "simulation/harness/metadata_loss.h"
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "support/rewritten_objects.h"
@@ -139,6 +142,23 @@ class PackMigration : public ArchiveCluster {
     EXPECT_EQ(append_ids({std::string(event.operation_id)}).at(0).error().code, ErrorCode::kOperationIdConflict);
   }
 
+  // Reads the archive as the offline commands do.
+  void expect_readable_archive() {
+    const Result<ArchiveVerification> report = verify_archive(store_);
+    ASSERT_TRUE(report) << report.error().message;
+    EXPECT_THAT(report->losses, testing::IsEmpty());
+    const auto scan = start_archive_replay(store_, {kStoryPath}, {}, segments_.back().end, simulator_.get_time());
+    ASSERT_TRUE(scan) << scan.error().message;
+    size_t event_count = 0;
+    Result<EventBatch> batch = EventBatch();
+    for (; !batch->verdict; event_count += batch->events.size()) {
+      batch = (*scan)->read_batch();
+      ASSERT_TRUE(batch) << batch.error().message;
+    }
+    EXPECT_TRUE(batch->verdict->complete);
+    EXPECT_EQ(event_count, 5 * segments_.size());
+  }
+
   std::vector<Extent> segments_;
   std::vector<EncodedSegment> contents_;  // Indexed like `segments_`.
   Extent joining_manifest_;
@@ -171,6 +191,93 @@ TEST_F(PackMigration, ContinuesAfterCrashesAndPowerLossesAtRandomTimes) {
   }
   wait_until_archived();
   expect_complete_migration();
+}
+
+TEST_F(PackMigration, TheArchiveAloneIsReadableWheneverTheMigrationIsInterrupted) {
+  options_.collect_interval = 500ms;
+  options_.permanent_pack_bytes = 8 * kKiB;
+  options_.migration_bytes_per_second = 128 * kKiB;
+  start_mergers();
+  for (int round = 0; count_old_objects() > 0; ++round) {
+    ASSERT_LT(round, 2000);
+    ASSERT_NO_FATAL_FAILURE(expect_readable_archive()) << "round=" << round;
+    if (round % 60 == 59) list_mergers().at(round / 60 % 3)->machine.cut_power();
+    simulator_.run_for(100ms);
+  }
+  expect_readable_archive();
+}
+
+// The objects of the manifests stay, as they do while they hold those of other stories.
+TEST_F(PackMigration, ARecoveryFromAnOutdatedMirrorKeepsThePacksOfAManifest) {
+  options_.permanent_pack_bytes = 1;  // A pack that also replaces a segment of the record would be selected for that.
+  options_.archive_after = 1h;
+  start_mergers();
+  simulator_.run_for(5s);
+  stop_mergers();
+  ASSERT_EQ(load_archive_content(store_)->stories.at(1).catalog.extents.at(0).level, 2);
+  std::map<std::string, std::string> old_objects = objects_;
+  std::erase_if(old_objects, [&](const auto& object) {
+    return std::ranges::any_of(segments_, [&](const Extent& segment) {
+      return object.first == make_archive_key(segment) || object.first == make_summary_key(segment);
+    });
+  });
+  options_.archive_after = 2s;
+  start_mergers();
+  expect_complete_migration();
+
+  MetadataLoss loss(simulator_, *cluster_);
+  loss.destroy_metadata(100ms, true);
+  for (Host& host : cluster_->get_hosts()) {
+    host.machine.cut_power();
+    host.machine.get_disk().wipe();
+  }
+  erase_objects("metadata/");
+  objects_.merge(old_objects);
+  ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }, 5min));
+  simulator_.run_for(5min);
+  const Result<std::string> records = replay_story({.end = end_});
+  ASSERT_TRUE(records) << records.error().message;
+  EXPECT_EQ(*records, expected_records_);
+}
+
+TEST_F(PackMigration, KeepsToItsRateAndDelaysNoMergedExtent) {
+  options_.permanent_pack_bytes = 1;
+  options_.migration_bytes_per_second = 16 * kKiB;  // Each of the small segments takes 4 s.
+  start_mergers();
+  append_events();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) >= end_; }, 15s));
+  const auto count_packed_segments = [&] {
+    const std::vector<Extent> extents = get_catalog_record().extents;
+    return std::ranges::count_if(segments_, [&](const Extent& segment) {
+      return find_extents_from(extents, segment.start).front().is_pack();
+    });
+  };
+  EXPECT_LT(count_packed_segments(), segments_.size() - kSegmentsPerManifest);
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, ALastCopyIsPackedAheadOfTheMigrationWhateverItsAge) {
+  options_.archive_after = 1h;
+  for (const Extent& segment : {segments_[6], segments_.back()}) {
+    add_upload_copy(segment);
+    lose_object(segment);
+  }
+  options_.migration_bytes_per_second = 1;
+  start_mergers();
+  EXPECT_TRUE(simulator_.run_until([&] { return count_upload_copies() == 0; }, 1min));
+  expect_all_events(Tier::kArchive);
+}
+
+TEST_F(PackMigration, ANamedSegmentInsideAManifestIsGivenUp) {
+  options_.archive_after = 1h;
+  options_.collect_interval = 1h;
+  objects_.erase(make_archive_key(segments_[5]));
+  start_mergers();
+  const AcceptStoryLossRequest request{.path = kStoryPath, .object_keys = {make_archive_key(segments_[5])}};
+  ASSERT_TRUE(wait_for_result<EmptyReply>([&](auto callback) { session_->call_coordinator(request, 1min, callback); }));
+  const std::vector<Extent> extents = get_catalog_record().extents;
+  EXPECT_THAT(extents, testing::Contains(make_lost_extent(segments_[5].start, segments_[5].end)));
+  EXPECT_EQ(std::ranges::count(extents, true, &Extent::is_lost), 1);
 }
 
 TEST_F(PackMigration, PacksARewrittenObject) {

@@ -1,0 +1,73 @@
+# What a recovery and a backup may take on trust
+
+The offline commands are cheap because they [trust the catalog](offline-commands.md). A review listed the places where that trust had no proof. Each was reproduced in
+a test before it counted as a bug.
+
+## A manifest whose segments are gone
+
+A shared object holds the manifests of many stories, so it outlives the migration of one. A recovery from a mirror that predates that migration found the manifest's object,
+preferred it to the unpublished packs, and never looked inside. The collector then found that the packs did not outrank the manifest, and deleted the last copies.
+It takes a lost or truncated `metadata/` together with the coordinators' disks, or a copy of an archive that was made during the migration.
+
+| Option | Result |
+|---|---|
+| The collector keeps a pack below a shared manifest | The next pack of the surviving segments makes it obsolete again |
+| Drop a manifest that a pack overlaps, and rebuild its range from the tables | Forgets the losses and empty ranges that it lists, and puts a month of segments into one record |
+| **Expand the manifests that a listed pack overlaps** | Chosen. It is the cluster's own edit, and costs no request while the mirror is current |
+
+`archive replay` of a large old archive does not list the shared objects, and had the same blind spot. It now lists them when one is missing and a pack overlaps it.
+
+The other extents are sound: a permanent pack is never replaced, and the tables show whether a temporary pack, a shared segment or a merged file exists.
+
+## Rebuilding a lost manifest
+
+`accept-loss` chose among the packs of the range by their tables, so the lowest file id won. It could publish a rejected, damaged pack or a replaced temporary one,
+and it omitted a pack of which only the table was damaged. It now prefers permanent packs, reads each selected pack that has a rival, and takes a damaged table from the summary.
+The collector's last proof also preceded its wait for the mirror by up to three minutes, in which a rebuild could select the pack. It now follows all waits.
+
+## A backup's old subtrees
+
+An absence can be found only by looking, so no check has a constant cost.
+
+| Option | Requests for a story's year of 20,000 objects | Result |
+|---|---|---|
+| Check a rotating share | Constant | A backup can succeed and be unrestorable |
+| Read each subtree index, and compare it with a listing | 650 | Correct |
+| Compare the listing's count and size with the subtree's | 21 | A rejected rival has the size of the pack, and hides its loss |
+| **Compare a sum of the hashes of keys and sizes, and read an index only if it differs** | 21 | Chosen |
+
+This is the one exception to "work follows the request". For the lab it is 110,000 listings per backup and year of history (calculated), against
+600,000 requests for one day's new packs. A flipped bit in the location still needs `backup verify`.
+
+## Requests of the offline commands
+
+@REQUESTS@
+
+## Mixed histories of 0.4.0
+
+The first argument said that a mixed copy is inherently undetectable: an abandoned segment has the same bytes as an upload that was never published. That is true, but
+it only rules out being right in both cases. Reporting `DATA_LOSS` in both is safe.
+
+| Option | Result |
+|---|---|
+| Use only what the mirror names | Loses all that was archived during a long copy, and the last 30 s of every original |
+| Mark the other segments as lost, with their events | The collector compares extents with their tables, and would delete them |
+| **Use a segment only with evidence of the mirror's history** | Chosen |
+
+The evidence is that a segment was closed after the mirror's time, or ends where an extent of the catalog ends, or where such a segment starts. The abandoned history ended
+before the live one began, and after the fork the two close different timestamps. An honest archive loses only a run of segments that a lagging merger wrote after the mirror and did not finish.
+
+Two cases remain, and the flag with them. If the live history's clocks were set back, an abandoned segment seems newer than the mirror, and only the first option could exclude it.
+And an object that the catalog names and the copy lacks is replaced by any segments of its range.
+
+## Deletions and the archive's mirror
+
+- **Two power losses.** The second wait for the mirror accepted the young objects that had replaced lost ones. It now counts only the objects that the first wait has listed.
+- **A full archive** could not record the expiry that would have freed it. A reserve object was rejected: packs take its space before the next deletion needs it. Deletions now skip the wait
+  once the mirror has stood still for a grace period and eight puts in a row have failed while listings succeed. Until the mirror is written again, a reader without etcd
+  reports an expired or deleted range as `DATA_LOSS`. No retained event is affected.
+
+## The migration's rate
+
+An owner had two slots for shared objects, but no limit on their rate. It now keeps to `tiers.migration_bytes_per_second`, counts a small segment as 64 KiB, and pauses while merged
+extents wait for a slot. That would have put the last copy of a lost upload behind days of migration, so such a range takes the slots of merged extents.
