@@ -157,3 +157,4 @@ Someone other than its author read each of the first three changes.
 | `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Not reviewed. Stricter: the abandoned events no longer return |
 | `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Not reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |
 | The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Not reviewed. The second names the object |
+| The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Not reviewed, and looser. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |

@@ -41,7 +41,19 @@ This is the one exception to "work follows the request". For the lab it is 110,0
 
 ## Requests of the offline commands
 
-@REQUESTS@
+The [history benchmark](history-benchmark.md) counted 116 requests for `archive replay --last 1` and 423 for a second backup, after a year of six stories. Most were fixed costs.
+
+| Change | Saves (counted in single runs) |
+|---|---|
+| A bucket's marker is checked around every 32nd request, and once before the command relies on its results | 45 of a replay's 48 checks, and two of three requests for each put and listing |
+| A command reads each mirror object once | Half of a replay's reads of the mirror, and two of four in a backup |
+| One listing of the location serves a story's subtrees and new packs | Up to three listings per story |
+
+The first sampler skipped 31 checks after each successful one. With 256 threads, every request that began during a check made its own, and half of the puts still had one.
+The cluster, restores, deletions and directories keep their checks: a marker fences a superseded cluster, and a directory can be unmounted and mounted again.
+
+A backup also needs about three requests for each story, even an idle one, so its limit in the benchmark has five per story, like that of `recover`.
+What remains of the fixed cost is the mirror's superseded objects, up to 35 here, which the check for mixed histories reads. [Sizing](../docs/operator/sizing.md#a-year-of-history) has the totals.
 
 ## Mixed histories of 0.4.0
 

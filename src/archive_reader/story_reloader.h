@@ -10,7 +10,10 @@ class StoryReloader {
  public:
   // The replay has loaded its stories with `request`, which has yielded `content`.
   StoryReloader(ObjectStore& store, ContentRequest request, const ArchiveContent& content)
-      : store_(store), request_(std::move(request)), position_(content.mirror_position), migrating_stories_(content.migrating_stories) {}
+      : store_(store),
+        request_(std::move(request)),
+        position_(content.mirror_position),
+        migrating_stories_(content.migrating_stories) {}
 
   // Returns the story's current state, which is valid until the next call, or null if nothing can have changed.
   Result<const ArchivedStory*> reload_story(StoryId story);

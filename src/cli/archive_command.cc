@@ -58,14 +58,16 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& argume
 }
 
 Result<std::unique_ptr<ObjectStore>> open_archive(const ServerOptions& options, Runtime& runtime) {
-  Result<std::unique_ptr<ObjectStore>> store = create_archive_store(options.archive, runtime, ClusterId{}, MarkerChecks::kSampled);
+  Result<std::unique_ptr<ObjectStore>> store =
+      create_archive_store(options.archive, runtime, ClusterId{}, MarkerChecks::kSampled);
   if (store && !*store) {
     return Error{ErrorCode::kInvalidArgument, "set archive.directory or archive.s3.*, with --config or --set"};
   }
   return store;
 }
 
-Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime, MarkerChecks checks) {
+Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime,
+                                                          MarkerChecks checks) {
   if (const Result<void> secure = check_s3_security(options, options.backup.s3); !secure) return secure.error();
   Result<std::vector<ArchiveMember>> members = create_members(options.backup, runtime);
   if (!members) return members.error();

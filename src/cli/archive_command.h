@@ -34,7 +34,8 @@ Result<ServerOptions> load_archive_options(const ArchiveArguments& arguments);
 Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& arguments, Runtime& runtime);
 Result<std::unique_ptr<ObjectStore>> open_archive(const ServerOptions& options, Runtime& runtime);
 // Contacts no server.
-Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime, MarkerChecks checks = MarkerChecks::kEachRequest);
+Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime,
+                                                          MarkerChecks checks = MarkerChecks::kEachRequest);
 // Returns the cluster of the configured archive, or zero if that is unknown.
 ClusterId find_configured_cluster(const ServerOptions& options, Runtime& runtime);
 

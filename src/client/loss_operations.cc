@@ -81,7 +81,8 @@ void reopen_partition(Session& session, PartitionId partition, Duration timeout,
   wait_until_reopened(session, {partition}, session.get_runtime().get_monotonic_time() + timeout, std::move(callback));
 }
 
-void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback, const std::vector<std::string>& object_keys) {
+void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback,
+                       const std::vector<std::string>& object_keys) {
   const MonotonicTime deadline = session.get_runtime().get_monotonic_time() + timeout;
   // Only a caller that still waits gets a later time, so a request that outlives the call accepts no later loss.
   const auto retry_with_later_time = [=, &session](const std::string& cause) {
@@ -100,7 +101,8 @@ void accept_story_loss(Session& session, const std::string& path, Duration timeo
     if (!clock) return callback(clock.error());
     if (!clock->is_synchronized)
       return retry_with_later_time(fmt::format("node {:?} has no cluster time yet", clock->node_name));
-    session.call_coordinator(AcceptStoryLossRequest{path, clock->time, object_keys}, session.get_time_until(deadline), on_reply);
+    session.call_coordinator(AcceptStoryLossRequest{path, clock->time, object_keys}, session.get_time_until(deadline),
+                             on_reply);
   };
   session.call_coordinator(GetTimeRequest{}, timeout, on_time);
 }

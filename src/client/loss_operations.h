@@ -16,6 +16,7 @@ void reopen_partition(Session& session, PartitionId partition, Duration timeout,
                       Callback<std::vector<uint64_t>> callback);
 
 // See Admin::accept_story_loss.
-void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback, const std::vector<std::string>& object_keys = {});
+void accept_story_loss(Session& session, const std::string& path, Duration timeout, Callback<void> callback,
+                       const std::vector<std::string>& object_keys = {});
 
 }  // namespace storylog

@@ -114,6 +114,18 @@ bool has_unexplained_gap(const ArchivedStory& story) {
   });
 }
 
+void add_newer_stories(MetadataImage& image, const StoredFiles& files) {
+  for (const StoryRecord& record : image.list_newer_stories(files))
+    image.put_record(make_story_key(record.story.path), record);
+}
+
+void apply_deletion(StoryRecord& record, const std::map<StoryId, Timestamp>& deletions) {
+  const auto deletion = deletions.find(record.story.id);
+  if (deletion == deletions.end()) return;
+  record.state = StoryState::kDeleted;
+  record.deleted_at = deletion->second;
+}
+
 bool has_unused_pack(const ArchivedStory& story, const StoredFiles& files) {
   const auto segments = files.segments.find(story.record.story.id);
   return segments != files.segments.end() && std::ranges::any_of(segments->second, [&](const Extent& pack) {
@@ -135,8 +147,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest r
   Result<StoredEmptyTails> tails = load_empty_tails(store);
   if (!tails) return tails.error();
   StoredFiles files{.empty_tails = std::move(tails->tails)};
-  if (auto added = add_shared_objects(store, may_omit_shared_objects && !is_history_unverified, files);
-      !added)
+  if (auto added = add_shared_objects(store, may_omit_shared_objects && !is_history_unverified, files); !added)
     return added.error();
 
   ArchiveContent content{.mirror_position = mirror->position, .damaged_tail_keys = std::move(tails->damaged_keys)};
@@ -149,17 +160,12 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest r
   content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
   image.remove_abandoned_ranges(files);
   if (is_history_unverified && !current_values) image.remove_unvouched_segments(files);
-  for (const StoryRecord& record : image.list_newer_stories(files)) {
-    image.put_record(make_story_key(record.story.path), record);
-  }
+  add_newer_stories(image, files);
   const Result<std::map<StoryId, Timestamp>> deletions =
       read_archived_deletions(store, files, image.get_known_through());
   if (!deletions) return deletions.error();
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
-    if (const auto deletion = deletions->find(record.story.id); deletion != deletions->end()) {
-      record.state = StoryState::kDeleted;
-      record.deleted_at = deletion->second;
-    }
+    apply_deletion(record, *deletions);
     const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     record.expired_through = image.compute_expired_through(record);
     if (is_replayed(replayed_paths, record.story.path)) {
@@ -168,8 +174,7 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest r
       record.expired_through = *expiry;
     }
     ArchivedStory& story = content.stories.emplace_back(make_archived_story(std::move(record), *catalog.record, files));
-    if (auto packs = unreadable_packs->extract(story.record.story.id))
-      story.unreadable_packs = std::move(packs.mapped());
+    story.unreadable_packs = std::move((*unreadable_packs)[story.record.story.id]);
     if (!files.omits_shared_objects || !is_requested(replayed_paths, story.record.story.path)) continue;
     if (has_unused_pack(story, files)) content.migrating_stories.insert(story.record.story.id);
     if (has_unexplained_gap(story)) {

@@ -48,7 +48,7 @@ struct ContentRequest {
   std::set<std::string> replayed_paths;
   std::optional<MetadataValues> current_values;  // A listing of etcd from before the call. It replaces the mirror.
   bool accepts_unverified_history = true;        // See has_unverified_history.
-  bool lists_shared_objects = false;  // Even in a replay of an archive that has many.
+  bool lists_shared_objects = false;             // Even in a replay of an archive that has many.
 };
 
 // Reads an archive without a cluster, which may also be running. Blocks, and reads on several threads the tables of the

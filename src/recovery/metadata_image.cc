@@ -162,8 +162,8 @@ void MetadataImage::remove_unvouched_segments(StoredFiles& files) {
     for (const Extent& extent : std::exchange(stored->second, {})) {
       if (extent.end > archived_through && extent.end < min_recent_end && !extent.is_pack() && !extent.is_lost &&
           !boundaries.contains(extent.end)) {
-        STORYLOG_LOG(kWarning, "ignoring [{}, {}) of story {:?} in {}: it may belong to an abandoned history", extent.start,
-                     extent.end, record.story.path, make_archive_key(extent));
+        STORYLOG_LOG(kWarning, "ignoring [{}, {}) of story {:?} in {}: it may belong to an abandoned history",
+                     extent.start, extent.end, record.story.path, make_archive_key(extent));
         continue;
       }
       boundaries.insert(extent.start);

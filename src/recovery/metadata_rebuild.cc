@@ -43,7 +43,10 @@ ClusterRecord decode_cluster_record(const MirrorObject& mirror) {
 
 class MetadataRebuild {
  public:
-  explicit MetadataRebuild(RecoveryInput input) : input_(std::move(input)), is_history_unverified_(has_unverified_history(*input_.mirror)), image_(std::move(input_.mirror->values)) {}
+  explicit MetadataRebuild(RecoveryInput input)
+      : input_(std::move(input)),
+        is_history_unverified_(has_unverified_history(*input_.mirror)),
+        image_(std::move(input_.mirror->values)) {}
 
   Result<RecoveryOutput> rebuild_keys(ObjectStore* archive) {
     ClusterRecord cluster = make_cluster_record();

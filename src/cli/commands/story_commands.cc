@@ -104,7 +104,8 @@ void declare_story_commands(Command& root) {
       story.add_subcommand("accept-loss", "Give up lost events, and allow claims that may repeat lost ones");
   LossArguments& loss = set_admin_action(accept, accept_story_loss);
   accept.add_required_option("story", loss.name, "CHRONICLE/STORY, CHRONICLE, or '*' for the whole cluster");
-  accept.add_option("--object", loss.object_keys, "Also give up this archive object if it is missing or damaged; repeatable");
+  accept.add_option("--object", loss.object_keys,
+                    "Also give up this archive object if it is missing or damaged; repeatable");
 
   set_story_action(story.add_subcommand("delete", "Delete a story and all of its events"), delete_story);
 }

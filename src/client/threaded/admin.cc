@@ -143,8 +143,8 @@ Result<std::vector<uint64_t>> Admin::reopen_partition(uint64_t partition) const 
 }
 
 Result<void> Admin::accept_story_loss(std::string path, std::vector<std::string> object_keys) const {
-  return thread_->run_operation<void>([path = std::move(path), object_keys = std::move(object_keys), timeout = timeout_](
-                                          Session& session, Callback<void> callback) {
+  return thread_->run_operation<void>([path = std::move(path), object_keys = std::move(object_keys),
+                                       timeout = timeout_](Session& session, Callback<void> callback) {
     storylog::accept_story_loss(session, path, timeout, std::move(callback), object_keys);
   });
 }

@@ -104,7 +104,8 @@ LossAdminService::LossAdminService(CoordinatorContext& context, StoryDriver& dri
     const Duration delay = 2 * context_.node.clock.get_max_offset();
     const Timestamp now = context_.node.clock.get_time();
     const Timestamp max_loss_time = std::clamp(request.requested_at.value_or(now), Timestamp(), now) + delay;
-    const LossLimits limits{max_loss_time, request.requested_at ? std::optional(max_loss_time) : std::nullopt, request.object_keys};
+    const LossLimits limits{max_loss_time, request.requested_at ? std::optional(max_loss_time) : std::nullopt,
+                            request.object_keys};
     context_.session.schedule_task(delay, scope_.bind([=, this] { accept_story_loss(request, limits, responder); }));
   });
 }
@@ -230,8 +231,10 @@ void LossAdminService::abandon_segments(const std::string& path, const LossLimit
     if (!record) return callback({});
     const std::vector<NodeEndpoint> mergers = rank_mergers(record->story.id, context_.cluster.get_mergers(), 1);
     if (mergers.empty()) return callback({});
-    AbandonLostSegmentsRequest request{
-        .story = record->story.id, .loss_time = limits.max_loss_time, .max_detection_time = limits.max_detection_time, .object_keys = limits.object_keys};
+    AbandonLostSegmentsRequest request{.story = record->story.id,
+                                       .loss_time = limits.max_loss_time,
+                                       .max_detection_time = limits.max_detection_time,
+                                       .object_keys = limits.object_keys};
     if (!is_registry_path(path) && record->state <= StoryState::kActive) request.shards = record->shards;
     context_.session.get_rpc_client().call(
         mergers.front().address, request, kMergerTimeout,

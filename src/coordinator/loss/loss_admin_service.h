@@ -18,7 +18,7 @@ class LossAdminService {
   struct LossLimits {
     Timestamp max_loss_time;                      // See AcceptShardLossRequest.
     std::optional<Timestamp> max_detection_time;  // See AbandonLostSegmentsRequest.
-    std::vector<std::string> object_keys;  // See AcceptStoryLossRequest.
+    std::vector<std::string> object_keys;         // See AcceptStoryLossRequest.
   };
 
   void reopen_partition(const ReopenPartitionRequest& request, const Responder<ReopenPartitionReply>& responder);

@@ -46,7 +46,8 @@ bool has_rival(const Extent& extent, const std::vector<Extent>& candidates) {
   });
 }
 
-// The collector deletes whatever the result omits, so it has a damaged file only if no intact one has the range. Blocks.
+// The collector deletes whatever the result omits, so it has a damaged file only if no intact one has the range.
+// Blocks.
 Result<std::vector<Extent>> select_extents(ObjectStore& store, StoryId story, const Extent& manifest,
                                            Timestamp expired_through, std::vector<Extent> candidates) {
   // The manifest may have listed a loss, whose ids are free again, in place of an upload that still has its events.
@@ -111,10 +112,9 @@ void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifes
     tiers.archive.run_maintenance_job<std::vector<ArchivedTable>>(
         [directory_index](ObjectStore& store) { return read_archive_tables(store, directory_index); }, add_candidates);
   };
-  run_operations(tiers.runtime, kArchiveDirectoryCount, kDirectoryConcurrency, read_directory,
-                 [=](const Result<void>& read) {
-                   read ? select_from(std::move(*candidates)) : callback(read.error());
-                 });
+  run_operations(
+      tiers.runtime, kArchiveDirectoryCount, kDirectoryConcurrency, read_directory,
+      [=](const Result<void>& read) { read ? select_from(std::move(*candidates)) : callback(read.error()); });
 }
 
 }  // namespace storylog

@@ -74,8 +74,9 @@ void MirrorBarrier::release_waiters() {
     for (auto& [position, waiter] : extract_mirrored(waiters_, mirrored_position_))
       waiter.is_deletion ? void(deletions.emplace(position, std::move(waiter))) : waiter.task();
     if (!deletions.empty()) confirm_after_grace_period(std::move(*listing), std::move(deletions));
-    const bool is_deletion_stalled = now - last_write_time_ >= context_.options.archive_grace &&
-                                     std::ranges::any_of(waiters_, [](auto& entry) { return entry.second.is_deletion; });
+    const bool is_deletion_stalled =
+        now - last_write_time_ >= context_.options.archive_grace &&
+        std::ranges::any_of(waiters_, [](auto& entry) { return entry.second.is_deletion; });
     is_deletion_stalled ? probe_free_space() : schedule_poll();
   });
 }
@@ -91,7 +92,8 @@ void MirrorBarrier::confirm_after_grace_period(Listing listing, Waiters deletion
     if (second) std::erase_if(*second, is_new);
     return second;
   };
-  const auto on_listed = [this, waiters = std::make_shared<Waiters>(std::move(deletions))](const Result<Listing>& kept) {
+  const auto on_listed = [this,
+                          waiters = std::make_shared<Waiters>(std::move(deletions))](const Result<Listing>& kept) {
     const MirrorPosition durable = kept ? compute_gapless_position(*kept) : MirrorPosition();
     for (const auto& [position, waiter] : extract_mirrored(*waiters, durable)) waiter.task();
     waiters_.merge(*waiters);

@@ -50,9 +50,8 @@ struct LostSegmentService::Search {
   std::vector<TimeRange> named_ranges;
 
   bool may_contain_named_file(const Extent& extent) const {
-    return std::ranges::any_of(named_ranges, [&](const TimeRange& range) {
-      return extent.start <= range.start && range.end <= extent.end;
-    });
+    return std::ranges::any_of(
+        named_ranges, [&](const TimeRange& range) { return extent.start <= range.start && range.end <= extent.end; });
   }
 };
 
@@ -132,7 +131,8 @@ void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& requ
 // A shared object without a summary is found once the migration has expanded its manifest.
 void LostSegmentService::locate_named_objects(const SearchPointer& search, const Task& on_done) {
   const StoryId story = search->request.story;
-  const bool has_shared_manifest = !std::ranges::all_of(search->unvisited_extents, &Extent::is_pack, &Search::Candidate::extent);
+  const bool has_shared_manifest =
+      !std::ranges::all_of(search->unvisited_extents, &Extent::is_pack, &Search::Candidate::extent);
   const auto locate_object = [=, this](size_t index, const Callback<void>& on_located) {
     const std::string& key = search->request.object_keys[index];
     const std::optional<Extent> pack = parse_pack_key(key);
@@ -146,8 +146,9 @@ void LostSegmentService::locate_named_objects(const SearchPointer& search, const
       on_located({});
     });
   };
-  run_operations(tiers_.runtime, search->request.object_keys.size(), kCheckConcurrency, locate_object,
-                 [=](const Result<void>& located) { located ? on_done() : search->responder.send_error(located.error()); });
+  run_operations(
+      tiers_.runtime, search->request.object_keys.size(), kCheckConcurrency, locate_object,
+      [=](const Result<void>& located) { located ? on_done() : search->responder.send_error(located.error()); });
 }
 
 void LostSegmentService::add_manifest_segments(const SearchPointer& search, Timestamp start) {
@@ -156,7 +157,8 @@ void LostSegmentService::add_manifest_segments(const SearchPointer& search, Time
     const Search::Candidate candidate = std::move(unvisited.front());
     unvisited.pop_front();
     const Extent& extent = candidate.extent;
-    const bool is_due = search->manifest_segment_count < kMaxManifestSegmentCount && (extent.end > start || candidate.is_in_record);
+    const bool is_due =
+        search->manifest_segment_count < kMaxManifestSegmentCount && (extent.end > start || candidate.is_in_record);
     if (!extent.file || !(is_due || search->may_contain_named_file(extent))) continue;
     if (extent.level == 0) {
       search->segments.push_back(candidate);
@@ -208,7 +210,8 @@ void LostSegmentService::check_segments(const SearchPointer& search) {
     };
     if (!segment.extent.is_archived()) search->merged_bytes += segment.extent.bytes.size_bytes;
     // An archive object can be copied back, and stops nothing while its summary has the ids.
-    const bool verifies_events = segment.extent.is_archived() ? is_named(segment.extent) : search->merged_bytes <= kMaxVerifiedBytes;
+    const bool verifies_events =
+        segment.extent.is_archived() ? is_named(segment.extent) : search->merged_bytes <= kMaxVerifiedBytes;
     check_segment(search->request.story, segment.extent, verifies_events, on_checked);
   };
   run_concurrent_loop(tiers_.runtime, search->segments.size(), kCheckConcurrency, check_candidate, [this, search] {

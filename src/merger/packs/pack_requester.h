@@ -28,7 +28,7 @@ class PackRequester {
   Tiers& tiers_;
   const MaintenancePolicy& policy_;
   std::map<StoryId, Timestamp> found_ends_;        // Since the last requests.
-  std::map<StoryId, TimeRange> urgent_ranges_;  // Likewise.
+  std::map<StoryId, TimeRange> urgent_ranges_;     // Likewise.
   std::map<StoryId, Timestamp> unmerged_through_;  // From the replies about the stories that are overdue.
   std::set<std::string> pending_owners_;
   std::set<std::string> failing_owners_;  // By their last replies.

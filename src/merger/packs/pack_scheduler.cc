@@ -87,7 +87,8 @@ PlanPacksReply PackScheduler::handle_request(const PlanPacksRequest& request) {
       // A backlog makes the record long, and each of its holders repeats the demand.
       if (!story.is_queued[kMainLane] && now >= story.retry_at) review_story(demand.story, *record);
     } else {
-      enqueue_story(demand.story, demand.is_overdue || demand.urgent_range.end != Timestamp() ? kMainLane : kSharedLane);
+      enqueue_story(demand.story,
+                    demand.is_overdue || demand.urgent_range.end != Timestamp() ? kMainLane : kSharedLane);
     }
     release_story(demand.story);
   }
@@ -100,7 +101,7 @@ PackRules PackScheduler::make_rules(const Story& story) const {
   PackRules rules{.permanent_bytes = options.permanent_pack_bytes,
                   .retention = story.retention,
                   .shared_due_through = tiers_.clock.get_time() - options.get_shared_extent_age(),
- .urgent_range = story.urgent_range};
+                  .urgent_range = story.urgent_range};
   if (tiers_.get_monotonic_time() < story.overdue_until) {
     const Duration lookahead = options.get_pack_lookahead();
     rules.overdue_through = story.overdue_through;
@@ -111,7 +112,8 @@ PackRules PackScheduler::make_rules(const Story& story) const {
 
 PackScheduler::Lane PackScheduler::select_lane(const Story& story, const PackPlan& plan) {
   const auto is_urgent_source = [&](const Extent& source) { return is_urgent(source, story.urgent_range); };
-  return is_shared(plan.sources.front()) && std::ranges::none_of(plan.sources, is_urgent_source) ? kSharedLane : kMainLane;
+  return is_shared(plan.sources.front()) && std::ranges::none_of(plan.sources, is_urgent_source) ? kSharedLane
+                                                                                                 : kMainLane;
 }
 
 const Extent* PackScheduler::find_manifest_to_expand(const Story& story, const CatalogRecord& record, Lane lane) const {
@@ -122,8 +124,7 @@ const Extent* PackScheduler::find_manifest_to_expand(const Story& story, const C
 
 std::vector<PackPlan> PackScheduler::plan_lane(const Story& story, const CatalogRecord& record, Lane lane) const {
   std::vector<PackPlan> plans = story.packs.plan_packs(record, make_rules(story), tiers_.get_monotonic_time());
-  std::erase_if(plans,
-                [&](const PackPlan& plan) { return select_lane(story, plan) != lane; });
+  std::erase_if(plans, [&](const PackPlan& plan) { return select_lane(story, plan) != lane; });
   return plans;
 }
 
@@ -162,7 +163,8 @@ void PackScheduler::release_story(StoryId id) {
 void PackScheduler::start_loads() {
   if (!tiers_.archive.get_status()) return;
   for (const Lane lane : {kMainLane, kSharedLane}) {
-    if (lane == kSharedLane && (!queues_[kMainLane].empty() || tiers_.get_monotonic_time() < shared_lane_paused_until_)) return;
+    if (lane == kSharedLane && (!queues_[kMainLane].empty() || tiers_.get_monotonic_time() < shared_lane_paused_until_))
+      return;
     while (!queues_[lane].empty() && used_slot_counts_[lane] < kSlotCounts[lane]) {
       const StoryId id = queues_[lane].front();
       queues_[lane].pop_front();

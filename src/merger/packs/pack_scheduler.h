@@ -29,7 +29,7 @@ class PackScheduler {
     Timestamp overdue_through;
     MonotonicTime overdue_until;  // It lapses unless the holder repeats it, since another merger may be the owner now.
     TimeRange urgent_range;
-    MonotonicTime retry_at;       // No plan starts earlier.
+    MonotonicTime retry_at;  // No plan starts earlier.
     std::array<bool, kLaneCount> is_queued{};
     int reference_count = 0;  // Of queue entries, loads and delayed plans.
   };

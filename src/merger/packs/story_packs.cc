@@ -28,7 +28,8 @@ const Extent* StoryPacks::find_manifest_to_expand(const CatalogRecord& record, M
   return storylog::find_manifest_to_expand(record, [&](const Extent& extent) { return is_unreadable(extent, now); });
 }
 
-const Extent* StoryPacks::find_urgent_manifest(const CatalogRecord& record, const TimeRange& urgent_range, MonotonicTime now) const {
+const Extent* StoryPacks::find_urgent_manifest(const CatalogRecord& record, const TimeRange& urgent_range,
+                                               MonotonicTime now) const {
   const auto manifest = std::ranges::find_if(record.extents, [&](const Extent& extent) {
     return extent.level > 0 && is_urgent(extent, urgent_range) && !is_unreadable(extent, now);
   });

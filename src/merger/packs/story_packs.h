@@ -32,7 +32,8 @@ class StoryPacks {
   // Returns the packs that can start besides the present ones.
   std::vector<PackPlan> plan_packs(const CatalogRecord& record, const PackRules& rules, MonotonicTime now) const;
   const Extent* find_manifest_to_expand(const CatalogRecord& record, MonotonicTime now) const;
-  const Extent* find_urgent_manifest(const CatalogRecord& record, const TimeRange& urgent_range, MonotonicTime now) const;
+  const Extent* find_urgent_manifest(const CatalogRecord& record, const TimeRange& urgent_range,
+                                     MonotonicTime now) const;
 
   void start_pack(PackId id, PackPlan plan, const CatalogRecord& record);
   // Returns false, and changes nothing, if `extent` is not the planned pack.

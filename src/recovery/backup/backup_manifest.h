@@ -24,8 +24,8 @@ constexpr std::string_view kLatestBackupName = "latest";
 struct BackupSubtree {
   uint64_t object_count = 0;
   uint64_t size_bytes = 0;
-  Timestamp expired_through;  // The packs that end at or before it are omitted.
-  bool is_complete = false;   // The manifest and all other packs were intact.
+  Timestamp expired_through;    // The packs that end at or before it are omitted.
+  bool is_complete = false;     // The manifest and all other packs were intact.
   uint64_t listing_digest = 0;  // The sum of the hashes of the stored keys and sizes. See subtree_check.h.
 
   STORYLOG_FIELDS((1, object_count), (2, size_bytes), (3, expired_through), (4, is_complete), (170, listing_digest))

@@ -11,8 +11,6 @@ namespace storylog {
 Result<std::vector<ObjectInfo>> list_prefix(ObjectStore& store, const ArchivePrefix& prefix, std::string_view root) {
   const std::string path = fmt::format("{}{}", root, prefix.name);
   if (!prefix.has_directories) return store.list_tree(path);
-  constexpr size_t kPageSize = 1000;
-  if (auto page = store.list_range(path, "", kPageSize); !page || page->size() < kPageSize) return page;
   // One listing needs fewer requests while it has fewer pages than there are directories, but reads them one at a time.
   constexpr size_t kMaxSampleSizeForOneListing = 100;
   const Result<std::vector<ObjectInfo>> sample = store.list_tree(path + "00/");

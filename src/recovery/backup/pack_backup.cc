@@ -139,7 +139,8 @@ class StoryCopier {
   }
 
   Result<void> add_listed_sources(const ListedPack& pack, Sources& sources) {
-    const Result<std::span<const ObjectInfo>> stored = checker_.list_stored_range(pack.name.end - Duration(1), pack.name.end);
+    const Result<std::span<const ObjectInfo>> stored =
+        checker_.list_stored_range(pack.name.end - Duration(1), pack.name.end);
     if (!stored) return stored.error();
     for (const ObjectInfo& object : pack.objects) {
       if (!object.key.ends_with(kTemporaryKeySuffix)) sources[object.key] = {pack.name.file, object};

@@ -47,6 +47,7 @@ Result<ClusterId> find_archive_cluster(const ArchiveOptions& options, Runtime& r
 // kUnavailable until some process of `cluster` has called initialize_store.
 // With a zero `cluster`, it first calls find_archive_cluster.
 Result<std::unique_ptr<ObjectStore>> create_archive_store(const ArchiveOptions& options, Runtime& runtime,
-                                                          ClusterId cluster, MarkerChecks checks = MarkerChecks::kEachRequest);
+                                                          ClusterId cluster,
+                                                          MarkerChecks checks = MarkerChecks::kEachRequest);
 
 }  // namespace storylog

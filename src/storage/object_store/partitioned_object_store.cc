@@ -124,8 +124,7 @@ class PartitionedObjectStore final : public ObjectStore {
     if (auto valid = validate_prefix(prefix); !valid) return valid.error();
     std::vector<std::string> names;
     for (size_t index = 0; index < members_.size(); ++index) {
-      const auto listing =
-          call_member(index, [&](ObjectStore& store) { return store.list_subdirectories(prefix); });
+      const auto listing = call_member(index, [&](ObjectStore& store) { return store.list_subdirectories(prefix); });
       if (!listing) return listing.error();
       names.insert(names.end(), listing->begin(), listing->end());
     }
@@ -216,7 +215,8 @@ class PartitionedObjectStore final : public ObjectStore {
   std::invoke_result_t<Operation, ObjectStore&> call_member(size_t index, const Operation& operation) {
     constexpr uint64_t kSampleInterval = 32;
     Sample& sample = samples_[index];
-    if (is_sampled(index) && sample.request_count++ % kSampleInterval != 0 && sample.has_marker) return operation(*members_[index].store);
+    if (is_sampled(index) && sample.request_count++ % kSampleInterval != 0 && sample.has_marker)
+      return operation(*members_[index].store);
     return call_between_marker_checks(index, operation);
   }
 
@@ -283,7 +283,8 @@ Result<ClusterId> read_member_cluster(const ArchiveMember& member) {
   return make_error(ErrorCode::kNotFound, "location={} holds no storylog archive", member.location);
 }
 
-std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner, MarkerChecks checks) {
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner,
+                                                             MarkerChecks checks) {
   return std::make_unique<PartitionedObjectStore>(std::move(members), std::move(owner), checks);
 }
 

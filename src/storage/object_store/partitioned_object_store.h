@@ -40,7 +40,8 @@ enum class MarkerChecks {
 // member count. A member without its marker is kUnavailable for puts, deletions and listings, and never reports
 // kNotFound. That covers a missing mount, a directory that is not shared, another cluster's bucket, and a reordered,
 // extended or shortened member list. A member's address may change.
-std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner, MarkerChecks checks = MarkerChecks::kEachRequest);
+std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, LocationOwner owner,
+                                                             MarkerChecks checks = MarkerChecks::kEachRequest);
 std::unique_ptr<ObjectStore> create_partitioned_object_store(std::vector<ArchiveMember> members, ClusterId cluster);
 
 // Return whether `key` is a marker of any cluster, or of any unfinished restore.

@@ -248,9 +248,8 @@ TEST_F(PackMigration, KeepsToItsRateAndDelaysNoMergedExtent) {
   ASSERT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) >= end_; }, 15s));
   const auto count_packed_segments = [&] {
     const std::vector<Extent> extents = get_catalog_record().extents;
-    return std::ranges::count_if(segments_, [&](const Extent& segment) {
-      return find_extents_from(extents, segment.start).front().is_pack();
-    });
+    return std::ranges::count_if(
+        segments_, [&](const Extent& segment) { return find_extents_from(extents, segment.start).front().is_pack(); });
   };
   EXPECT_LT(count_packed_segments(), segments_.size() - kSegmentsPerManifest);
   expect_complete_migration();
