@@ -135,14 +135,32 @@ class HistoryCluster:
 
         wait_until(lambda: count_complete_indexes() >= 2 * len(self.story_paths), TIMEOUT_SECONDS)
 
+    def list_id_files(self, merger: str) -> list[Path]:
+        return list((self.nodes.directory / merger).glob("ids-v2/*.ids"))
+
+    def get_index_bytes(self, merger: str) -> int:
+        size_bytes = 0
+        for path in self.list_id_files(merger):
+            with contextlib.suppress(FileNotFoundError):
+                size_bytes += path.stat().st_size
+        return size_bytes
+
+    def evict_id_files(self) -> None:
+        """Leaves the nodes restarted, with the id index only in the archive."""
+        self.nodes.stop_nodes()
+        self.start_nodes("--set=tiers.evict_ids_after=4s")
+        wait_until(lambda: not any(map(self.list_id_files, self.list_merger_names())), TIMEOUT_SECONDS)
+        self.nodes.stop_nodes()
+        self.start_nodes("--set=tiers.evict_ids_after=3d")
+
     def list_merger_names(self) -> list[str]:
         return [name for name in self.domains if name.startswith("merger")]
 
     def connect_client(self) -> storylog.Client:
         return storylog.connect(self.nodes.endpoint, timeout=60)
 
-    def start_nodes(self) -> None:
-        self.nodes.run_local_command("start")
+    def start_nodes(self, *options: str) -> None:
+        self.nodes.run_local_command("start", *options)
         self.wait_until_healthy()
 
     def restart_nodes(self) -> None:

@@ -31,7 +31,7 @@ from support.cli import STORYLOG_BINARY
 
 MAX_GROWTH_FACTOR = 1.5
 # Below these values, a figure is background activity or noise.
-GROWTH_FLOORS = {"request_count": 50, "peak_mib": 50}
+GROWTH_FLOORS = {"request_count": 50, "id_request_count": 50, "peak_mib": 50}
 
 
 @dataclass
@@ -103,14 +103,19 @@ def check_agents(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iter
         yield Measurement(f"agents: {name}", figures, {"seconds": 10, "failure_count": 0})
 
 
-def check_domain_loss(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:
-    """Kills each failure domain in turn, while no keeper has id filters."""
+def read_first_events(cluster: HistoryCluster) -> list[storylog.Event]:
     with cluster.connect_client() as client:
-        first_events = [
+        return [
             client.story(path).replay(operation_ids=["event-0"], timeout=60).events[0] for path in cluster.story_paths
         ]
 
-    def time_append(client: storylog.Client, index: int) -> float:
+
+def measure_appends(
+    cluster: HistoryCluster, delay_seconds: float, first_events: list[storylog.Event], killed_names: list[str]
+) -> dict[str, float]:
+    """Kills the nodes, and then sends each story a new id and a retry of its first event, all at once."""
+
+    def time_append(index: int) -> float:
         story, event = client.story(cluster.story_paths[index // 2]), first_events[index // 2]
         start_time = time.monotonic()
         if index % 2 == 0:
@@ -121,28 +126,55 @@ def check_domain_loss(cluster: HistoryCluster, arguments: argparse.Namespace) ->
                 raise SystemExit(f"the retry of event-0 in {event.story} was stored again")
         return time.monotonic() - start_time
 
-    durations: list[float] = []
-    request_count = 0
     append_count = 2 * len(cluster.story_paths)
+    with cluster.connect_client() as client, ThreadPoolExecutor(append_count) as executor:
+        pids = [node["pid"] for node in cluster.nodes.list_nodes() if node["name"] in killed_names]
+        cluster.s3.start_interval(delay_seconds)
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        seconds = max(executor.map(time_append, range(append_count)))
+        counts = cluster.s3.start_interval(0)
+    return {"seconds": seconds, "request_count": counts["GET packs"], "id_request_count": counts["GET ids"]}
+
+
+def check_domain_loss(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:
+    """Kills each failure domain in turn, while no keeper has id filters."""
+    first_events = read_first_events(cluster)
+    results = []
     for domain in sorted(set(cluster.domains.values())):
         cluster.restart_nodes()
-        with cluster.connect_client() as client, ThreadPoolExecutor(append_count) as executor:
-            pids = [node["pid"] for node in cluster.nodes.list_nodes() if cluster.domains.get(node["name"]) == domain]
-            cluster.s3.start_interval(arguments.s3_delay_seconds)
-            for pid in pids:
-                os.kill(pid, signal.SIGKILL)
-            durations += executor.map(time_append, [client] * append_count, range(append_count))
-            request_count += count_pack_reads(cluster)
+        names = [name for name, other in cluster.domains.items() if other == domain]
+        results.append(measure_appends(cluster, arguments.s3_delay_seconds, first_events, names))
     cluster.start_nodes()
-    yield Measurement("domain loss", {"seconds": max(durations), "request_count": request_count}, {"seconds": 2})
+    yield Measurement(
+        "domain loss", {key: max(result[key] for result in results) for key in results[0]}, {"seconds": 2}
+    )
+
+
+def check_evicted_index(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:
+    """The last measurement leaves one merger, which is no holder of some stories."""
+    first_events = read_first_events(cluster)
+    cluster.evict_id_files()
+    start_time = time.monotonic()
+    figures = measure_appends(cluster, arguments.s3_delay_seconds, first_events, [])
+    cluster.s3.start_interval(arguments.s3_delay_seconds)
+    cluster.wait_until_indexed()
+    figures["download_seconds"] = time.monotonic() - start_time
+    figures["copied_mib"] = sum(map(cluster.get_index_bytes, cluster.list_merger_names())) / 2**20
+    cluster.s3.start_interval(0)
+    yield Measurement("evicted index", figures, {"seconds": 2})
+
+    cluster.evict_id_files()
+    figures = measure_appends(cluster, arguments.s3_delay_seconds, first_events, cluster.list_merger_names()[1:])
+    cluster.start_nodes()
+    cluster.append_events("after the loss of both holders")
+    cluster.wait_until_indexed()
+    yield Measurement("both holders down", figures, {"seconds": 10})
 
 
 def check_new_holder(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:
-    def get_index_bytes(merger: str) -> int:
-        return sum(path.stat().st_size for path in (cluster.nodes.directory / merger).glob("ids-v2/*.ids"))
-
     cluster.append_events("before the new holder")
-    merger = max(cluster.list_merger_names(), key=get_index_bytes)
+    merger = max(cluster.list_merger_names(), key=cluster.get_index_bytes)
     cluster.nodes.kill_node(merger)
     shutil.rmtree(cluster.nodes.directory / merger / "ids-v2")
     cluster.s3.start_interval(arguments.s3_delay_seconds)
@@ -150,7 +182,7 @@ def check_new_holder(cluster: HistoryCluster, arguments: argparse.Namespace) -> 
     cluster.nodes.restart_node(merger)
     cluster.wait_until_indexed()
     figures = {"seconds": time.monotonic() - start_time, "request_count": count_pack_reads(cluster)}
-    figures["copied_mib"] = get_index_bytes(merger) / 2**20
+    figures["copied_mib"] = cluster.get_index_bytes(merger) / 2**20
     # The scrubber of the restarted merger reads the first manifests and packs of a story.
     yield Measurement("new holder", figures, {"request_count": 20})
 
@@ -209,6 +241,7 @@ CHECKS: dict[str, Check] = {
     "agents": check_agents,
     "domain-loss": check_domain_loss,
     "new-holder": check_new_holder,
+    "evicted-index": check_evicted_index,
     "archive-replay": check_archive_replay,
     "archive-verify": check_archive_verify,
     "backups": check_backups,

@@ -40,6 +40,7 @@ class Scenario:
     bench_options: str
     pins_keepers: bool = True
     shard_counts: tuple[int, ...] = ()  # The hot story is resharded to each in turn.
+    settings: tuple[str, ...] = ()
 
 
 SCENARIOS = {
@@ -48,6 +49,18 @@ SCENARIOS = {
         6,
         "--rate=5000 --writers=200 --hot-rate=30000 --hot-writers=100 --duration=15s",
         shard_counts=(4, 1, 6, 2, 5, 1),
+    ),
+    # Replayers compare digests of ranges that are merged, packed, joined and listed in manifests meanwhile.
+    "moving-ranges": Scenario(
+        10,
+        "--rate=2000 --writers=100 --hot-rate=200000 --hot-followers=1 --hot-filtered-followers=0 --replayers=4"
+        " --duration=60s --threads=10",
+        settings=(
+            "tiers.merge_after=200ms",
+            "tiers.archive_after=100ms",
+            "tiers.archive_grace=100ms",
+            "tiers.collect_interval=1s",
+        ),
     ),
     "overload": Scenario(
         3,
@@ -115,6 +128,7 @@ def main() -> int:
     arguments, overrides = parser.parse_known_args()
     scenario = SCENARIOS[arguments.scenario]
     arguments.keepers = arguments.keepers or scenario.keeper_count
+    arguments.set = [*scenario.settings, *arguments.set]
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with start_cluster(arguments) as pids:
         if scenario.pins_keepers:

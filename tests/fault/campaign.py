@@ -338,8 +338,8 @@ def run_archive_server(directory, archive_kind):
     if archive_kind == "directory":
         yield None
         return
-    with reserve_ports() as port:
-        server = MinioServer(directory / "minio", port)
+    with reserve_ports() as port, open(directory / "minio.log", "wb") as log_file:
+        server = MinioServer(directory / "minio", port, log_file)
         server.start_process()
         try:
             yield server

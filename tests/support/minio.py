@@ -13,9 +13,10 @@ SECRET_ACCESS_KEY = "test-secret-key"
 
 
 class MinioServer:
-    def __init__(self, directory, port):
+    def __init__(self, directory, port, log_file=None):
         self.directory = directory
         self.address = f"127.0.0.1:{port}"
+        self.log_file = log_file
         self.process = None
         # MinIO treats each directory in its data directory as a bucket.
         (directory / "data" / BUCKET).mkdir(parents=True)
@@ -41,7 +42,7 @@ class MinioServer:
             "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY,
         }
         command = ["minio", "server", "--quiet", "--address", self.address, self.directory / "data"]
-        self.process = subprocess.Popen(command, env=environment)
+        self.process = subprocess.Popen(command, env=environment, stdout=self.log_file, stderr=self.log_file)
 
     def create_temporary_credentials(self):
         """Returns the entries of a credentials file, from the server's security token service."""
