@@ -8,6 +8,7 @@
 #include "metadata/etcd/etcd_watch.h"
 #include "metadata/etcd/gateway_client.h"
 #include "metadata/etcd/request_guard.h"
+#include "metadata/keys.h"
 
 namespace storylog {
 namespace {
@@ -44,6 +45,11 @@ struct PendingListing {
     return std::move(result);
   }
 };
+
+// Returns whether the prefix has keys of every story.
+bool may_have_many_keys(std::string_view prefix) {
+  return prefix.empty() || prefix == kStoryPrefix || prefix == kStoryPathPrefix;
+}
 
 class EtcdStore final : public GuardedStore {
  public:
@@ -86,7 +92,11 @@ class EtcdStore final : public GuardedStore {
         callback(result ? Result<KeyListing>(listing->take_result()) : result.error());
       });
     };
-    guard_ ? guard_->send_reads({}, read_pages) : read_pages(json::object());
+    if (guard_) return guard_->send_reads({}, read_pages);
+    // An expensive request would report an outage late.
+    if (may_have_many_keys(prefix))
+      return send_request(etcd::kRangeOperation, codec_.encode_get_request(""), read_pages);
+    read_pages(json::object());
   }
 
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override {
@@ -123,11 +133,13 @@ class EtcdStore final : public GuardedStore {
     client_.send_request(operation.target, etcd::serialize_request(request), std::move(callback));
   }
 
-  void read_page(json::object request, Callback<etcd::RangePage> callback) {
+  void read_page(json::object request, bool is_expensive, Callback<etcd::RangePage> callback) {
     const auto on_reply = [this, callback = std::move(callback)](const Result<json::object>& reply) {
       callback(reply ? codec_.decode_range_reply(*reply) : reply.error());
     };
-    if (guard_) return guard_->send_page_request(std::move(request), on_reply);
+    if (guard_) return guard_->send_page_request(std::move(request), is_expensive, on_reply);
+    if (is_expensive)
+      return client_.send_expensive_request(etcd::kRangeOperation.target, etcd::serialize_request(request), on_reply);
     client_.send_request(etcd::kRangeOperation.target, etcd::serialize_request(request), on_reply);
   }
 
@@ -167,7 +179,8 @@ class EtcdStore final : public GuardedStore {
       if (!page->has_more && page_prefix.size() == listing->prefix.size()) return callback({});
       extend_listing(next_prefix, next_key, listing, callback, kMaxPageRetryCount);
     };
-    read_page(codec_.encode_list_request(page_prefix, first_key, listing->result.revision), on_page);
+    const bool is_expensive = may_have_many_keys(listing->prefix) || !listing->result.entries.empty();
+    read_page(codec_.encode_list_request(page_prefix, first_key, listing->result.revision), is_expensive, on_page);
   }
 
   Runtime& runtime_;

@@ -19,6 +19,7 @@ constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
 // A client may start this many at once, and regains kHedgesPerCheck in every kConnectionCheckInterval.
 constexpr size_t kMaxHedgeBurst = 16;
 constexpr size_t kHedgesPerCheck = 2;
+constexpr Duration kExpensiveHedgeDelay = 5s;
 constexpr Duration kRetryDelay = 40ms;  // Once every member has been tried.
 // A password check costs a member about 100 ms of CPU time, even if the client has given up. All nodes authenticate
 // together after a restart of etcd, so each must wait for the checks of all others instead of repeating its own.
@@ -45,6 +46,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
   Duration get_hedge_delay() const {
     if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
+    if (is_expensive) return kExpensiveHedgeDelay;
     return is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay;
   }
 
@@ -88,7 +90,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
     Result<json::object, GatewayError> reply =
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
-    if (reply && !is_authentication()) client.record_latency(attempt_start_times[attempt_index]);
+    if (reply && !is_authentication() && !is_expensive) client.record_latency(attempt_start_times[attempt_index]);
     if (!callback) return client.expired_request_.clear();
     if (reply) {
       client.observe_term(*reply);
@@ -156,6 +158,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
   std::vector<MonotonicTime> attempt_start_times;
   bool has_timed_out = false;
+  bool is_expensive = false;
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
   RetriedCall call{client.runtime_, *this, &client.health_};
@@ -186,11 +189,22 @@ GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions opt
 GatewayClient::~GatewayClient() = default;
 
 void GatewayClient::send_request(std::string_view target, SharedBytes body, Callback<json::object> callback) {
+  queue_request(target, std::move(body), /*is_expensive=*/false, std::move(callback));
+}
+
+void GatewayClient::send_expensive_request(std::string_view target, SharedBytes body, Callback<json::object> callback) {
+  queue_request(target, std::move(body), /*is_expensive=*/true, std::move(callback));
+}
+
+void GatewayClient::queue_request(std::string_view target, SharedBytes body, bool is_expensive,
+                                  Callback<json::object> callback) {
   if (queued_requests_.size() >= kMaxQueuedRequestCount) {
     const Error error = make_error(ErrorCode::kUnavailable, "{} etcd requests are queued", queued_requests_.size());
     return runtime_.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
   }
-  queued_requests_.emplace_back(*this, target, std::move(body), std::move(callback));
+  Request& request = queued_requests_.emplace_back(*this, target, std::move(body), std::move(callback));
+  request.is_expensive = is_expensive;
+  if (is_expensive) request.deadline += kMaxRequestTimeout - std::exchange(request.timeout, kMaxRequestTimeout);
   start_queued_requests();
 }
 

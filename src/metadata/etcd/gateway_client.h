@@ -36,6 +36,9 @@ class GatewayClient {
 
   // Calls `callback` within 3 s, or up to 20 s while etcd is slow. `target` must outlive the request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
+  // For a request that may keep a member busy for seconds, even after the client has given up. It is hedged late, and
+  // has the longest timeout.
+  void send_expensive_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
 
   // Returns the member that answered last.
   const Address& get_last_endpoint() const { return last_endpoint_; }
@@ -49,6 +52,7 @@ class GatewayClient {
  private:
   struct Request;
 
+  void queue_request(std::string_view target, SharedBytes body, bool is_expensive, Callback<json::object> callback);
   Duration get_request_timeout() const;
   void record_latency(MonotonicTime start_time);
   void start_queued_requests();

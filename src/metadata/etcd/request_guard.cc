@@ -21,8 +21,9 @@ void RequestGuard::send_request(const Operation& operation, json::object request
   send_nested(operation, std::move(request), Ordering::kLog, std::move(callback));
 }
 
-void RequestGuard::send_page_request(json::object request, Callback<json::object> callback) {
-  send_nested(kRangeOperation, std::move(request), Ordering::kReadIndex, std::move(callback));
+void RequestGuard::send_page_request(json::object request, bool is_expensive, Callback<json::object> callback) {
+  send_nested(kRangeOperation, std::move(request), is_expensive ? Ordering::kExpensiveReadIndex : Ordering::kReadIndex,
+              std::move(callback));
 }
 
 void RequestGuard::send_nested(const Operation& operation, json::object request, Ordering ordering,
@@ -61,6 +62,8 @@ void RequestGuard::send_operations(json::array operations, Ordering ordering, Ca
     observe_revision(**revision);
     callback(std::move(reply));
   };
+  if (ordering == Ordering::kExpensiveReadIndex)
+    return client_.send_expensive_request(kTransactionOperation.target, serialize_request(*request), on_reply);
   client_.send_request(kTransactionOperation.target, serialize_request(*request), on_reply);
 }
 

@@ -26,13 +26,13 @@ class RequestGuard {
   }
   // Sends a range request that bypasses the Raft log, because it would block the member's writes. The reply is only as
   // new as the latest one that this guard has received before the call.
-  void send_page_request(json::object request, Callback<json::object> callback);
+  void send_page_request(json::object request, bool is_expensive, Callback<json::object> callback);
 
   void observe_revision(Revision revision);
   const KnownRevisions& get_revisions() const { return guard_.revisions; }
 
  private:
-  enum class Ordering : uint8_t { kLog, kReadIndex };
+  enum class Ordering : uint8_t { kLog, kReadIndex, kExpensiveReadIndex };
 
   void send_nested(const Operation& operation, json::object request, Ordering ordering,
                    Callback<json::object> callback);

@@ -14,6 +14,9 @@ constexpr size_t kMaxCandidateCountPerGroup = 3;
 constexpr Duration kHedgeDelay = 50ms;
 constexpr Duration kPeerTimeout = 750ms;
 constexpr Duration kMaxTimeout = 5s;
+constexpr Duration kMaxLoadDuration = 5min;
+// Listing this many keys again costs about as much as waiting for one more round.
+constexpr size_t kKeysPerRetry = 10'000;
 
 bool is_exempt(std::string_view key) {
   return classify_key(key) == KeyClass::kTransient || key == kPartitionPrefix || key == kNodePrefix;
@@ -148,7 +151,7 @@ void MirroredStore::request_copies(const std::shared_ptr<Round>& round) {
   for (const NodeRecord* node : list_mirror_candidates(round->domain)) {
     if (node->role != NodeRole::kCoordinator && has_two_failure_domains(round->domain, expected_copies)) return;
     const bool has_failed = failed_mirrors_.contains(node->disk);
-    if (!has_failed) expected_copies.push_back(get_machine_id(*node));
+    if (!has_failed || may_be_loading(*node)) expected_copies.push_back(get_machine_id(*node));
     round->needs_two_domains |= !share_failure_domain(round->domain, *node, self_);
     if (!round->asked_mirrors.insert(node->disk).second) continue;
     round->pending_mirrors.insert(node->disk);
@@ -162,13 +165,20 @@ void MirroredStore::request_copies(const std::shared_ptr<Round>& round) {
 void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node,
                                 const Result<EmptyReply>& reply) {
   round->pending_mirrors.erase(node.disk);
+  const bool is_slow = !reply && reply.error().code != ErrorCode::kUnavailable;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (is_slow) {
+    slow_mirrors_.insert(node.disk);
+  } else if (const bool was_slow = slow_mirrors_.erase(node.disk) > 0; node.disk == self_.disk && !load_deadline_) {
+    load_deadline_ = was_slow ? now + (now - start_time_) : now;
+  }
   if (reply) {
     failed_mirrors_.erase(node.disk);
     round->copies.push_back(get_machine_id(node));
     round->has_coordinator_copy |= node.role == NodeRole::kCoordinator;
   } else {
     failed_mirrors_.insert(node.disk);
-    round->has_slow_mirror |= reply.error().code != ErrorCode::kUnavailable;
+    round->has_slow_mirror |= is_slow;
     round->last_error = fmt::format("{}: {}", node.name, reply.error().message);
   }
   if (!round->callback) return;
@@ -187,6 +197,13 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
       round->request.revision, round->domain == FailureDomain::kZone ? "zone" : "machine", round->last_error));
 }
 
+// After a common start, all coordinators' mirrors take about as long as this node's. A further candidate would only
+// start the same listing, delay theirs, and keep a copy of the metadata in its memory from then on.
+bool MirroredStore::may_be_loading(const NodeRecord& node) const {
+  return node.role == NodeRole::kCoordinator && slow_mirrors_.contains(node.disk) &&
+         runtime_.get_monotonic_time() < load_deadline_.value_or(start_time_ + kMaxLoadDuration);
+}
+
 // This node has its copy, so the only other mirror that was asked should follow soon.
 void MirroredStore::schedule_hedge(const std::shared_ptr<Round>& round) {
   round->hedge_timer = runtime_.create_timer();
@@ -199,11 +216,16 @@ void MirroredStore::schedule_hedge(const std::shared_ptr<Round>& round) {
 }
 
 template <typename T>
-void MirroredStore::deliver_when_protected(Revision revision, Result<T> result, const Callback<T>& callback) {
+void MirroredStore::deliver_when_protected(Revision revision, Result<T> result, const Callback<T>& callback,
+                                           size_t retry_count) {
   if (is_protected(revision)) return callback(std::move(result));
-  protect_revision(revision, true, [result = std::move(result), callback](const Result<void>& protection) mutable {
-    protection ? callback(std::move(result)) : callback(protection.error());
-  });
+  // Callbacks are copied, and a listing can be large.
+  protect_revision(revision, true,
+                   [=, this, held = std::make_shared<Result<T>>(std::move(result))](const Result<void>& protection) {
+                     if (protection) return callback(std::move(*held));
+                     if (retry_count == 0 || slow_mirrors_.empty()) return callback(protection.error());
+                     deliver_when_protected(revision, std::move(*held), callback, retry_count - 1);
+                   });
 }
 
 void MirroredStore::get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) {
@@ -232,7 +254,8 @@ void MirroredStore::list_keys(const std::string& prefix, Callback<KeyListing> ca
     const bool has_entries = listing && !listing->entries.empty();
     const Revision revision =
         has_entries ? std::ranges::max_element(listing->entries, {}, &KeyValue::revision)->revision : Revision();
-    deliver_when_protected(revision, std::move(listing), callback);
+    const size_t retry_count = has_entries ? listing->entries.size() / kKeysPerRetry : 0;
+    deliver_when_protected(revision, std::move(listing), callback, retry_count);
   });
 }
 

@@ -43,8 +43,11 @@ class MirroredStore final : public MetadataStore {
   void request_copies(const std::shared_ptr<Round>& round);
   void handle_copy(const std::shared_ptr<Round>& round, const NodeRecord& node, const Result<EmptyReply>& reply);
   void schedule_hedge(const std::shared_ptr<Round>& round);
+  // Returns whether the coordinator's mirror may only be late because it is still listing the store.
+  bool may_be_loading(const NodeRecord& node) const;
+  // Repeats a failed protection `retry_count` times.
   template <typename T>
-  void deliver_when_protected(Revision revision, Result<T> result, const Callback<T>& callback);
+  void deliver_when_protected(Revision revision, Result<T> result, const Callback<T>& callback, size_t retry_count = 0);
 
   Runtime& runtime_;
   MetadataStore& store_;
@@ -55,6 +58,9 @@ class MirroredStore final : public MetadataStore {
   Revision protected_revision_;
   int64_t candidate_offset_ = 0;
   std::set<DiskId> failed_mirrors_;  // Their last request failed or is late, so a further candidate is asked too.
+  std::set<DiskId> slow_mirrors_;    // Their last request timed out.
+  const MonotonicTime start_time_ = runtime_.get_monotonic_time();
+  std::optional<MonotonicTime> load_deadline_;  // Set by the first reply of this node's mirror.
 };
 
 }  // namespace storylog

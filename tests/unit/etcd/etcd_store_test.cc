@@ -176,7 +176,7 @@ TEST_F(EtcdTest, PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision) {
   const etcd::MessageCodec codec("/test/");
   etcd::RequestGuard guard(client, codec, {"cluster", "id", "marker", "rollback"});
   const auto read_page = [&](Callback<json::object> callback) {
-    guard.send_page_request(codec.encode_list_request("", "", {}), std::move(callback));
+    guard.send_page_request(codec.encode_list_request("", "", {}), /*is_expensive=*/false, std::move(callback));
   };
   wait_for_value<json::object>(read_page);
   guard.observe_revision({revision.value + 1});

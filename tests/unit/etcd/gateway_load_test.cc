@@ -68,8 +68,9 @@ struct FakeMember {
       }
       reply["more"] = key != end;
     }
-    if (reply_delay == 0s) return send_reply(connection, 200, reply);
-    delayed_replies.emplace(runtime.get_monotonic_time() + reply_delay,
+    const Duration delay = reply_delay + (range.contains("range_end") ? range_delay : 0s);
+    if (delay == 0s) return send_reply(connection, 200, reply);
+    delayed_replies.emplace(runtime.get_monotonic_time() + delay,
                             [&connection, reply] { send_reply(connection, 200, reply); });
   }
 
@@ -97,6 +98,7 @@ struct FakeMember {
   std::vector<std::unique_ptr<Connection>> connections;
   std::unique_ptr<Listener> listener;
   Duration reply_delay{};
+  Duration range_delay{};  // In addition.
   std::multimap<MonotonicTime, Task> delayed_replies;
   PeriodicTimer timer;
   Runtime& runtime;
@@ -152,13 +154,28 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   start_client().list_keys("", [&](Result<KeyListing> result) { listing = std::move(*result); });
   ASSERT_TRUE(simulator_.run_until([&] { return member_.range_request_count == 100; }));
   member_process_.pause();  // One page times out.
-  simulator_.run_for(4s);
+  simulator_.run_for(21s);
   member_process_.resume();
   ASSERT_TRUE(simulator_.run_until([&] { return listing.has_value(); }));
   EXPECT_TRUE(std::ranges::equal(listing.value().entries, member_.keys, {},
                                  [](const KeyValue& entry) { return "/storylog/" + entry.key; }));
   EXPECT_LT(member_.visited_key_count, 20 * member_.keys.size());
   EXPECT_LT(member_.range_request_count, member_.keys.size() / 500);
+}
+
+TEST_F(GatewayLoadTest, SlowPagesOfALargeListingAreNotRepeated) {
+  for (uint64_t index = 0; index < 2500; ++index) member_.keys.insert(fmt::format("/storylog/stories/lab/{}", index));
+  const auto count_requests = [this](Duration page_delay) {
+    member_.range_request_count = 0;
+    std::optional<Result<KeyListing>> listing;
+    start_client().list_keys("stories/", [&](Result<KeyListing> result) { listing = std::move(result); });
+    member_.range_delay = page_delay;
+    EXPECT_TRUE(simulator_.run_until([&] { return listing.has_value(); }, 10min));
+    EXPECT_TRUE(listing.value() && (*listing)->entries.size() == member_.keys.size());
+    return member_.range_request_count;
+  };
+  const size_t fast_count = count_requests(0s);
+  EXPECT_EQ(count_requests(4s), fast_count);
 }
 
 TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {
