@@ -153,3 +153,4 @@ Someone other than its author read each of the first three changes.
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Not reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Not reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
+| `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Not reviewed. The pages of a large listing now time out after 20 s, and the test needs one timeout |
