@@ -55,6 +55,7 @@ paths:
         - $ref: "#/components/parameters/skip_expired"
         - $ref: "#/components/parameters/skip_lost"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/field"
       responses: &replay_responses
         "200":
           description: One line per event, then the verdict. Without a verdict, the read has failed.
@@ -65,6 +66,37 @@ paths:
                   - $ref: "#/components/schemas/Event"
                   - $ref: "#/components/schemas/Verdict"
                   - $ref: "#/components/schemas/Error"
+        default: *error
+  /v1/chronicles/{chronicle}/stories/{story}/summary:
+    parameters: *story_path
+    get:
+      operationId: summarizeStory
+      summary: Count a story's final events by group, with statistics of numeric fields
+      parameters: &summary_parameters
+        - $ref: "#/components/parameters/summary_field"
+        - $ref: "#/components/parameters/group_by"
+        - $ref: "#/components/parameters/bucket"
+        - $ref: "#/components/parameters/silent_since"
+        - $ref: "#/components/parameters/order_by"
+        - $ref: "#/components/parameters/row_limit"
+        - $ref: "#/components/parameters/start"
+        - $ref: "#/components/parameters/end"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/kind"
+        - $ref: "#/components/parameters/run_id"
+        - $ref: "#/components/parameters/tier"
+        - $ref: "#/components/parameters/skip_expired"
+        - $ref: "#/components/parameters/skip_lost"
+        - $ref: "#/components/parameters/timeout"
+      responses: &summary_responses
+        "200":
+          description: One line per row, then the verdict. Without a verdict, the read has failed.
+          content:
+            application/x-ndjson:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/SummaryRow"
+                  - $ref: "#/components/schemas/SummaryVerdict"
         default: *error
   /v1/chronicles/{chronicle}/stories/{story}/follow:
     parameters: *story_path
@@ -79,6 +111,7 @@ paths:
         - $ref: "#/components/parameters/skip_expired"
         - $ref: "#/components/parameters/skip_lost"
         - $ref: "#/components/parameters/timeout"
+        - $ref: "#/components/parameters/field"
         - $ref: "#/components/parameters/last_event_id"
       responses: &follow_responses
         "200":
@@ -236,6 +269,13 @@ paths:
       summary: Read a time range of all stories of a chronicle
       parameters: *replay_parameters
       responses: *replay_responses
+  /v1/chronicles/{chronicle}/summary:
+    parameters: *chronicle_path
+    get:
+      operationId: summarizeChronicle
+      summary: Count the final events of all stories of a chronicle by group
+      parameters: *summary_parameters
+      responses: *summary_responses
   /v1/chronicles/{chronicle}/follow:
     parameters: *chronicle_path
     get:
@@ -366,6 +406,31 @@ components:
       in: query
       description: How long to retry unavailable nodes. The default is 10s, and 60s for a follow.
       schema: {type: string}
+    field:
+      name: field
+      in: query
+      description: Reduces each payload to a JSON object with the members at these paths, such as eval.loss.
+      schema: &paths {type: array, maxItems: 32, items: {type: string}}
+    summary_field: {name: field, in: query, description: Paths of numeric members of JSON payloads., schema: *paths}
+    group_by: {name: group_by, in: query, schema: {type: array, items: {enum: [story, run_id, kind]}}}
+    bucket:
+      name: bucket
+      in: query
+      description: Also groups by intervals of this duration, which are aligned to the Unix epoch.
+      schema: {type: string}
+      example: 10m
+    silent_since:
+      name: silent_since
+      in: query
+      description: Only the groups whose last event precedes this time, in the forms of start.
+      schema: {type: string}
+    order_by:
+      name: order_by
+      in: query
+      description: A member of the rows, or a field and a statistic. A leading - sorts in descending order.
+      schema: {type: string}
+      example: -score.max
+    row_limit: {name: limit, in: query, description: Only the first this many rows., schema: {type: integer, minimum: 1}}
     cursor: {name: cursor, in: query, description: Resumes at this cursor., schema: {type: string}}
     last_event_id: {name: Last-Event-ID, in: header, description: Overrides start and cursor., schema: {type: string}}
     events_per_second: {name: events_per_second, in: query, schema: {type: integer, minimum: 1}}
@@ -436,6 +501,36 @@ components:
             type: object
             required: [story, start, end]
             properties: {story: {type: string}, start: *timestamp, end: *timestamp}
+    SummaryRow:
+      type: object
+      description: The first four members are present only if the summary is grouped by them.
+      required: [count, first_timestamp, last_timestamp, fields]
+      properties:
+        story: {type: string}
+        run_id: *optional_string
+        kind: *optional_string
+        bucket_start: *timestamp
+        count: {type: integer}
+        first_timestamp: *timestamp
+        last_timestamp: *timestamp
+        fields:
+          type: object
+          additionalProperties:
+            type: object
+            required: [count, first, last, min, max, sum]
+            properties:
+              count: {type: integer}
+              first: &optional_number {type: [number, "null"]}
+              last: *optional_number
+              min: *optional_number
+              max: *optional_number
+              sum: {type: [number, "null"], description: Null if it exceeds the range of a double.}
+    SummaryVerdict:
+      allOf:
+        - $ref: "#/components/schemas/Verdict"
+        - type: object
+          required: [row_count]
+          properties: {row_count: {type: integer, description: The number of rows before limit.}}
     ClaimStatus:
       type: object
       required: [operation_id, state, owner, generation, timestamp, expires_at, run_id, complete]

@@ -18,6 +18,7 @@
 #include "storylog/claim.h"
 #include "storylog/event.h"
 #include "storylog/read.h"
+#include "storylog/summary.h"
 
 namespace storylog {
 
@@ -189,6 +190,10 @@ class EventSource {
   // The streaming form of replay. Like follow, it resolves `Now` at the first read_batch call.
   Reader scan(ReplayOptions options = {}) const;
   Reader follow(FollowOptions options = {}) const;
+
+  // Aggregates the final events of a range by group. The mergers do so for the events that have left the keepers.
+  Result<Summary> summarize(SummaryOptions options = {}) const;
+  void summarize(SummaryOptions options, std::function<void(Result<Summary>)> callback) const;
 
  private:
   friend class Client;

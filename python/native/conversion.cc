@@ -10,14 +10,6 @@ namespace {
 
 py::object get_result_class(const char* name) { return py::module_::import("storylog.results").attr(name); }
 
-py::object convert_optional_text(std::string_view text) {
-  return text.empty() ? py::object(py::none()) : py::str(text);
-}
-
-py::object convert_optional_timestamp(const std::optional<Timestamp>& timestamp) {
-  return timestamp ? py::int_(get_nanoseconds(*timestamp)) : py::object(py::none());
-}
-
 // Lets consecutive events share one str object for a value that repeats.
 class TextCache {
  public:
@@ -39,16 +31,13 @@ py::list convert_events(const EventBatch& batch) {
   TextCache run_id;
   py::list objects;
   for (const Event& event : batch.events) {
-    const py::tuple arguments = py::make_tuple(
+    const py::tuple values =
         py::make_tuple(get_nanoseconds(event.timestamp), story.convert_text(event.story), event.operation_id,
                        kind.convert_text(event.kind), run_id.convert_text(event.run_id), py::bytes(event.payload),
-                       event.provisional, convert_optional_timestamp(event.occurred_at)));
-    // Event is a named tuple, so this skips its constructor, which is interpreted.
-    PyObject* object =
-        PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(event_class.ptr()), arguments.ptr(), nullptr);
-    if (object == nullptr) throw py::error_already_set();
-    PyObject_GC_UnTrack(object);  // It cannot be part of a cycle, and scanning millions of events is slow.
-    objects.append(py::reinterpret_steal<py::object>(object));
+                       event.provisional, convert_optional_timestamp(event.occurred_at));
+    const py::object object = create_named_tuple(event_class, values);
+    PyObject_GC_UnTrack(object.ptr());  // It cannot be part of a cycle, and scanning millions of events is slow.
+    objects.append(object);
   }
   return objects;
 }
@@ -63,6 +52,21 @@ py::list convert_lost_ranges(const std::vector<LostRange>& ranges) {
 }
 
 }  // namespace
+
+py::object convert_optional_text(std::string_view text) {
+  return text.empty() ? py::object(py::none()) : py::str(text);
+}
+
+py::object convert_optional_timestamp(const std::optional<Timestamp>& timestamp) {
+  return timestamp ? py::int_(get_nanoseconds(*timestamp)) : py::object(py::none());
+}
+
+py::object create_named_tuple(const py::object& tuple_class, const py::tuple& values) {
+  PyObject* object =
+      PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(tuple_class.ptr()), py::make_tuple(values).ptr(), nullptr);
+  if (object == nullptr) throw py::error_already_set();
+  return py::reinterpret_steal<py::object>(object);
+}
 
 py::object convert_value(const Acknowledgement& acknowledgement) {
   return get_result_class("Acknowledgement")(get_nanoseconds(acknowledgement.timestamp), acknowledgement.operation_id,

@@ -12,11 +12,18 @@ namespace storylog::python {
 
 namespace py = pybind11;
 
+// An empty text is None.
+py::object convert_optional_text(std::string_view text);
+py::object convert_optional_timestamp(const std::optional<Timestamp>& timestamp);
+// Skips the constructor of `tuple_class`, which is interpreted.
+py::object create_named_tuple(const py::object& tuple_class, const py::tuple& values);
+
 py::object convert_value(const Acknowledgement& acknowledgement);
 py::object convert_value(const Claim& claim);
 py::object convert_value(const ClaimList& statuses);
 py::object convert_value(const Verdict& verdict);
 py::object convert_value(const EventBatch& batch);
+py::object convert_value(const Summary& summary);
 
 // For the types that pybind11 knows.
 template <typename T>

@@ -10,6 +10,7 @@
 #include "interpreter_lock.h"
 #include "json_bindings.h"
 #include "payload_encoder.h"
+#include "summary_bindings.h"
 
 namespace storylog::python {
 namespace {
@@ -138,7 +139,7 @@ void bind_writer(py::module_& module) {
 
 Reader start_scan(const EventSource& source, OptionalText start, std::string_view end, TextList kinds, TextList run_ids,
                   int64_t wait_ns, std::optional<uint8_t> tier, bool skip_expired, int64_t timeout_ns, bool skip_lost,
-                  std::optional<uint64_t> last, bool latest, std::optional<TextList> operation_ids) {
+                  std::optional<uint64_t> last, bool latest, std::optional<TextList> operation_ids, TextList fields) {
   return source.scan({.start = parse_start(start),
                       .end = get_value_or_raise(parse_time_bound(end)),
                       .filter = {std::move(kinds), std::move(run_ids)},
@@ -149,17 +150,19 @@ Reader start_scan(const EventSource& source, OptionalText start, std::string_vie
                       .skip_lost = skip_lost,
                       .last = last,
                       .latest = latest,
-                      .operation_ids = std::move(operation_ids)});
+                      .operation_ids = std::move(operation_ids),
+                      .fields = std::move(fields)});
 }
 
 Reader start_follow(const EventSource& source, OptionalText start, std::optional<std::string> cursor, TextList kinds,
-                    TextList run_ids, bool skip_expired, int64_t timeout_ns, bool skip_lost) {
+                    TextList run_ids, bool skip_expired, int64_t timeout_ns, bool skip_lost, TextList fields) {
   return source.follow({.start = parse_start(start),
                         .cursor = std::move(cursor),
                         .filter = {std::move(kinds), std::move(run_ids)},
                         .skip_expired = skip_expired,
                         .timeout = Duration(timeout_ns),
-                        .skip_lost = skip_lost});
+                        .skip_lost = skip_lost,
+                        .fields = std::move(fields)});
 }
 
 void bind_reader(py::module_& module) {
@@ -230,6 +233,7 @@ PYBIND11_MODULE(_native, module) {
   bind_client(module);
   bind_admin(module);
   bind_claims(module);
+  bind_summaries(module);
   bind_event_columns(module);
   bind_exit(module);
   bind_json_forms(module);

@@ -41,6 +41,7 @@ from .results import (
     SpoolFlushReport,
     Verdict,
 )
+from .summaries import FieldSummary, Summary, SummaryOptions, SummaryRow
 
 __all__ = [
     "Acknowledgement",
@@ -56,6 +57,7 @@ __all__ = [
     "EventStream",
     "ExpiredError",
     "FailedEvent",
+    "FieldSummary",
     "FollowOptions",
     "IncompatibleVersionError",
     "InvalidArgumentError",
@@ -75,6 +77,9 @@ __all__ = [
     "SpoolFlushReport",
     "Story",
     "StorylogError",
+    "Summary",
+    "SummaryOptions",
+    "SummaryRow",
     "Time",
     "UnauthenticatedError",
     "UnavailableError",

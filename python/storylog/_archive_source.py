@@ -61,6 +61,7 @@ class ArchiveSource:
         last: int | None = None,
         latest: bool = False,
         operation_ids: str | Iterable[str] | None = None,
+        fields: str | Iterable[str] | None = None,
     ) -> Generator[list[Any] | Verdict, None, None]:
         """Yield the columns of each batch, and then the verdict."""
         command = list(self._command)
@@ -72,6 +73,7 @@ class ArchiveSource:
         command += ["--skip-lost"] if skip_lost else []
         command += [] if last is None else [f"--last={last}"]
         command += ["--latest"] if latest else []
+        command += [f"--field={path}" for path in convert_text_list(fields)]
         id_options = [f"--operation-id={operation_id}" for operation_id in convert_text_list(operation_ids)]
         if operation_ids is not None and not id_options:
             raise InvalidArgumentError("operation_ids is empty")

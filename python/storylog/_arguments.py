@@ -21,6 +21,7 @@ DEFAULT_MAX_BUFFERED_BYTES = 32 << 20
 DEFAULT_MAX_SPOOL_BYTES = 1 << 30
 
 _MAX_DURATION_SECONDS = 100 * 365 * 86400
+_TIER_NUMBERS = {None: None, "keeper": 1, "merged": 2, "archive": 3}
 _UNIX_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
 
 
@@ -48,6 +49,18 @@ def convert_duration(parameter: str, duration: Duration) -> int:
 
 def convert_optional_duration(parameter: str, duration: Duration | None) -> int | None:
     return None if duration is None else convert_duration(parameter, duration)
+
+
+def convert_count(parameter: str, count: int | None, description: str) -> int | None:
+    if count is not None and (isinstance(count, bool) or not 0 <= operator.index(count) < 2**64):
+        raise InvalidArgumentError(f"{parameter}={count!r} is not {description}")
+    return count
+
+
+def convert_tier(tier: str | None) -> int | None:
+    if tier not in _TIER_NUMBERS:
+        raise InvalidArgumentError(f"tier={tier!r} is not 'keeper', 'merged' or 'archive'")
+    return _TIER_NUMBERS[tier]
 
 
 def convert_text_list(values: str | Iterable[str] | None) -> list[str]:

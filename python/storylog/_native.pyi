@@ -18,6 +18,7 @@ from .admin import (
 )
 from .claims import ClaimFields, ClaimList, HolderFields, ListFields, UpdateFields
 from .results import Acknowledgement, Event, EventBatch, Verdict
+from .summaries import Summary, SummaryFields
 
 __version__: str
 
@@ -66,6 +67,7 @@ class EventSource:
         last: int | None,
         latest: bool,
         operation_ids: list[str] | None,
+        fields: list[str],
         /,
     ) -> Reader: ...
     def follow(
@@ -77,6 +79,7 @@ class EventSource:
         skip_expired: bool,
         timeout_ns: int,
         skip_lost: bool,
+        fields: list[str],
         /,
     ) -> Reader: ...
 
@@ -153,6 +156,8 @@ def start_claim_update(
 def start_claim_listing(
     queue: CompletionQueue, token: int, story: Story, operation_ids: list[str] | None, fields: ListFields, /
 ) -> None: ...
+def summarize(source: EventSource, fields: SummaryFields, /) -> Summary: ...
+def start_summary(queue: CompletionQueue, token: int, source: EventSource, fields: SummaryFields, /) -> None: ...
 def start_keep_alive_wait(queue: CompletionQueue, token: int, renewals: KeepAlive, /) -> None: ...
 def start_wait(queue: CompletionQueue, token: int, future: AppendFuture, /) -> None: ...
 def read_columns(reader: Reader, /) -> tuple[int, list[list[bytes | None]], Verdict | None]:

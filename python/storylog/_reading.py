@@ -10,8 +10,16 @@ from collections.abc import Iterable
 from typing import TYPE_CHECKING, Any, Generic, Literal, TypedDict, TypeVar, overload
 
 from . import _native
-from ._arguments import DEFAULT_TIMEOUT_SECONDS, Duration, Time, convert_duration, convert_text_list, convert_time
-from .errors import InvalidArgumentError
+from ._arguments import (
+    DEFAULT_TIMEOUT_SECONDS,
+    Duration,
+    Time,
+    convert_count,
+    convert_duration,
+    convert_text_list,
+    convert_tier,
+    convert_time,
+)
 from .results import Event, EventBatch, LostRange, ProgressMark, ReplayResult, Verdict
 
 if TYPE_CHECKING:
@@ -19,7 +27,6 @@ if TYPE_CHECKING:
 
 _EventStream = TypeVar("_EventStream")
 _ProgressStream = TypeVar("_ProgressStream")
-_TIER_NUMBERS = {None: None, "keeper": 1, "merged": 2, "archive": 3}
 
 
 class ReadOptions(TypedDict, total=False):
@@ -49,6 +56,8 @@ class ReplayOptions(ReadOptions, total=False):
     """Selects the last event of each story, run id and kind."""
     operation_ids: str | Iterable[str] | None
     """Selects the events with these ids. An empty list selects none."""
+    fields: str | Iterable[str] | None
+    """Reduces each payload to a JSON object with the members at these paths, such as "eval.loss"."""
 
 
 class FollowOptions(ReadOptions, total=False):
@@ -56,12 +65,14 @@ class FollowOptions(ReadOptions, total=False):
 
     cursor: str | None
     """Resumes after the event or progress mark that it came from."""
+    fields: str | Iterable[str] | None
+    """Reduces each payload to a JSON object with the members at these paths, such as "eval.loss"."""
 
 
 def convert_filters_to_lists(options: ReplayOptions) -> ReplayOptions:
     """Return a copy of `options` that several scans can use. The first scan would exhaust an iterator."""
     converted_options = options.copy()
-    for name in ("kinds", "run_ids", "operation_ids"):
+    for name in ("kinds", "run_ids", "operation_ids", "fields"):
         if options.get(name) is not None:
             converted_options[name] = convert_text_list(options[name])
     return converted_options
@@ -82,24 +93,22 @@ def start_scan(
     last: int | None = None,
     latest: bool = False,
     operation_ids: str | Iterable[str] | None = None,
+    fields: str | Iterable[str] | None = None,
 ) -> _native.Reader:
-    if last is not None and (isinstance(last, bool) or not 0 <= operator.index(last) < 2**64):
-        raise InvalidArgumentError(f"last={last!r} is not an event count")
-    if tier not in _TIER_NUMBERS:
-        raise InvalidArgumentError(f"tier={tier!r} is not 'keeper', 'merged' or 'archive'")
     return source.scan(
         None if start is None else convert_time("start", start),
         convert_time("end", end),
         convert_text_list(kinds),
         convert_text_list(run_ids),
         convert_duration("wait", wait),
-        _TIER_NUMBERS[tier],
+        convert_tier(tier),
         skip_expired,
         convert_duration("timeout", timeout),
         skip_lost,
-        last,
+        convert_count("last", last, "an event count"),
         latest,
         None if operation_ids is None else convert_text_list(operation_ids),
+        convert_text_list(fields),
     )
 
 
@@ -113,6 +122,7 @@ def start_follow(
     skip_expired: bool = False,
     skip_lost: bool = False,
     timeout: Duration = 60.0,
+    fields: str | Iterable[str] | None = None,
 ) -> _native.Reader:
     return source.follow(
         None if start is None else convert_time("start", start),
@@ -122,6 +132,7 @@ def start_follow(
         skip_expired,
         convert_duration("timeout", timeout),
         skip_lost,
+        convert_text_list(fields),
     )
 
 
@@ -193,7 +204,7 @@ class BaseEventSource(ABC, Generic[_EventStream, _ProgressStream]):
     def follow(self, start: Time | None = None, *, progress: bool = False, **options: Unpack[FollowOptions]) -> Any:
         """Yield events as they become final, without end. With `progress`, also yield a ProgressMark every 100 ms.
 
-        The options are `cursor`, `kinds`, `run_ids`, `skip_expired`, `skip_lost` and `timeout`.
+        The options are `cursor`, `kinds`, `run_ids`, `fields`, `skip_expired`, `skip_lost` and `timeout`.
         """
         return self._create_stream(start_follow(self._source, start, **options), progress)
 

@@ -35,6 +35,7 @@ from ._reading import (
 from .claims import WriterClaim
 from .errors import ExpiredError, merge_failed_events
 from .results import Acknowledgement, Event, EventBatch, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
+from .summaries import Summary, SummaryOptions, convert_summary_options
 
 __all__ = ["Admin", "AppendFuture", "Claim", "Client", "EventSource", "EventStream", "Story", "Writer", "connect"]
 if TYPE_CHECKING:
@@ -114,6 +115,12 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
             stream = self.scan(start, end, **options)
             events = [event async for event in stream]
         return make_replay_result(events, stream.verdict)
+
+    async def summarize(self, fields: str | Iterable[str] | None = None, **options: Unpack[SummaryOptions]) -> Summary:
+        """Count the final events by group, with statistics of the numeric members of JSON payloads at `fields`."""
+        arguments = convert_summary_options(fields, **options)
+        summary: Summary = await self._dispatcher.start_operation(_native.start_summary, self._source, arguments)
+        return summary
 
     def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> EventStream[Any]:
         return EventStream(self._dispatcher, reader, yields_progress)

@@ -31,6 +31,7 @@ from .admin import Admin
 from .claims import StoryClaims, WriterClaim
 from .errors import ExpiredError, merge_failed_events
 from .results import Acknowledgement, Event, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
+from .summaries import Summary, SummaryOptions, convert_summary_options
 
 if TYPE_CHECKING:
     from typing_extensions import Self, Unpack
@@ -80,8 +81,8 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
     def replay(self, start: Time | None = None, end: Time = "now", **options: Unpack[ReplayOptions]) -> ReplayResult:
         """Return the events in [start, end) and the verdict. `start` defaults to the oldest retained time.
 
-        The options are `kinds`, `run_ids`, `last`, `latest`, `operation_ids`, `wait`, `tier`, `skip_expired`,
-        `skip_lost` and `timeout`.
+        The options are `kinds`, `run_ids`, `last`, `latest`, `operation_ids`, `fields`, `wait`, `tier`,
+        `skip_expired`, `skip_lost` and `timeout`.
         """
         options = convert_filters_to_lists(options)
         stream = self.scan(start, end, **options)
@@ -94,6 +95,14 @@ class EventSource(BaseEventSource[EventStream[Event], EventStream[Event | Progre
             stream = self.scan(start, end, **options)
             events = list(stream)
         return make_replay_result(events, stream.verdict)
+
+    def summarize(self, fields: str | Iterable[str] | None = None, **options: Unpack[SummaryOptions]) -> Summary:
+        """Count the final events by group, with statistics of the numeric members of JSON payloads at `fields`.
+
+        The options are `group_by`, `bucket`, `silent_since`, `order_by` and `limit`, and from `replay`: `start`, `end`,
+        `kinds`, `run_ids`, `wait`, `tier`, `skip_expired`, `skip_lost` and `timeout`.
+        """
+        return _native.summarize(self._source, convert_summary_options(fields, **options))
 
     def _create_stream(self, reader: _native.Reader, yields_progress: bool) -> EventStream[Any]:
         return EventStream(self._connection, reader, yields_progress)

@@ -16,6 +16,7 @@ from pydantic import Field
 from . import aio
 from ._mcp_claims import ClaimTools
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, encode_lost_ranges
+from ._mcp_summaries import SummaryTools
 from ._mcp_transport import open_standard_streams
 from ._native import format_event_json, format_timestamp, format_verdict_json, resolve_time
 from ._payloads import encode_json
@@ -113,6 +114,7 @@ class _Tools:
         last: Annotated[int, Field(ge=1)] | None = None,
         latest: bool = False,
         operation_ids: list[str] | None = None,
+        fields: list[str] | None = None,
         skip_expired: bool = False,
         skip_lost: bool = False,
         after: Annotated[list[str], Field(min_length=2, max_length=2)] | None = None,
@@ -123,6 +125,7 @@ class _Tools:
         Times are RFC 3339, "now" or "now-5m"; `start` defaults to the oldest retained time.
         Use at most one of `last` (the last N events), `latest` (the last event of each run_id and kind, which is the
         current state of every run) and `operation_ids`. They are fast on long stories too.
+        `fields` reduces JSON payloads to these members, such as "eval.loss". For statistics, use `summarize`.
         `skip_expired` reads across EXPIRED, and lists the `skipped_stories`.
         `skip_lost` reads across DATA_LOSS, and lists the `lost_ranges`.
         Only the verdict "complete" proves that the reply has every matching event and that none will be added.
@@ -141,6 +144,7 @@ class _Tools:
                 last=last,
                 latest=latest,
                 operation_ids=operation_ids,
+                fields=fields,
                 skip_expired=skip_expired,
                 skip_lost=skip_lost,
             )
@@ -209,6 +213,7 @@ async def _serve_tools(endpoint: str | None) -> None:
         server.add_tool(tools.get_usage, annotations=read_only, structured_output=False)
         server.add_tool(tools.append, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)
         server.add_tool(tools.replay, annotations=read_only, structured_output=False)
+        server.add_tool(SummaryTools(client).summarize, annotations=read_only, structured_output=False)
         claims = ClaimTools(client)
         for tool in (claims.claim, claims.renew_claim, claims.release_claim, claims.finish_claim):
             server.add_tool(tool, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)

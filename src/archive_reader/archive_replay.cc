@@ -28,6 +28,7 @@ class ArchivePlanner {
     scan_ = std::make_unique<ArchiveScan>(store_, start_, end_, ArchiveScan::kDefaultBufferedBytes, selection,
                                           options_.skip_lost);
     scan_->set_reloader(reloader_);
+    scan_->set_fields(options_.fields);
     for (const std::string& path : paths_) {
       if (auto added = add_story(stories_.at(path), /*is_named=*/true); !added) return added.error();
       if (!is_registry_path(path)) continue;
@@ -347,7 +348,8 @@ Result<std::unique_ptr<ArchiveScan>> start_archive_replay(ObjectStore& store, co
       .start = options.start,
       .end = end.value_or(Now{}),
       .parameters = {.filter = options.filter, .timeout = options.timeout, .page_bytes = options.page_bytes},
-      .selection = make_selection(options)};
+      .selection = make_selection(options),
+      .fields = options.fields};
   if (const Result<void> valid = validate_specification(specification); !valid) return valid.error();
   return ArchivePlanner(store, options, list_distinct_paths(sources))
       .plan_scan(*specification.selection, end, wall_time, accepts_unverified_history);

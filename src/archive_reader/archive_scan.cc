@@ -3,6 +3,7 @@
 #include <future>
 
 #include "client/read/scan/event_interleaving.h"
+#include "client/read/scan/payload_reduction.h"
 #include "core/logging.h"
 
 namespace storylog {
@@ -42,7 +43,10 @@ void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const E
 
 Result<EventBatch> ArchiveScan::read_batch() {
   while (true) {
-    if (std::optional<EventBatch> selected = selector_.take_batch()) return std::move(*selected);
+    if (std::optional<EventBatch> selected = selector_.take_batch()) {
+      reduce_payloads(*selected, fields_);
+      return std::move(*selected);
+    }
     Result<EventBatch> batch = repetition_ ? repetition_->read_batch() : read_unselected_batch();
     if (!batch) return batch;
     const Verdict verdict = batch->verdict.value_or(Verdict());

@@ -21,6 +21,8 @@ class ArchiveScan {
   void add_story(const ArchivedStory& story, Timestamp start, const EventFilter& filter, Timestamp complete_through);
   // Without it, every missing object is lost.
   void set_reloader(std::shared_ptr<StoryReloader> reloader) { reloader_ = std::move(reloader); }
+  // See ReplayOptions::fields.
+  void set_fields(std::vector<std::string> fields) { fields_ = std::move(fields); }
   void add_skipped_story(const std::string& story_path) { tracker_.add_skipped_story(story_path); }
   void add_lost_range(const LostRange& range) { tracker_.add_lost_range(range); }
 
@@ -47,6 +49,7 @@ class ArchiveScan {
   const Timestamp end_;
   const bool skips_lost_;
   std::shared_ptr<StoryReloader> reloader_;
+  std::vector<std::string> fields_;
   EventSelector selector_;
   VerdictTracker tracker_;
   ReadUsage usage_;

@@ -1,2 +1,2 @@
-storylog_add_library(client storylog_json storylog_schema storylog_segment)
+storylog_add_library(client storylog_json storylog_schema storylog_segment storylog_summary)
 storylog_add_subdirectories(threaded)

@@ -21,8 +21,9 @@ std::vector<http::Route> list_routes(RpcClient& node_client, http::ReadThread& r
                                      const HttpService::NodeAccess& node) {
   std::vector<http::Route> routes = http::list_monitoring_routes(node_client, node.address, node.role);
   if (node.role != NodeRole::kCoordinator) return routes;
-  for (const auto& group : {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
-                            http::list_admin_routes(), http::list_dashboard_routes()}) {
+  for (const auto& group :
+       {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
+        http::list_summary_routes(read_thread), http::list_admin_routes(), http::list_dashboard_routes()}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

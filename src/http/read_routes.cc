@@ -121,6 +121,7 @@ class ReadHandler final : public RequestHandler {
 template <typename Options>
 Options read_common_options(Query& query) {
   Options options{.filter = {query.list_values("kind"), query.list_values("run_id")}};
+  options.fields = query.list_values("field");
   query.read_value("start", options.start);
   query.read_value("skip_expired", options.skip_expired);
   query.read_value("skip_lost", options.skip_lost);
@@ -157,11 +158,11 @@ RouteResult follow_events(ReadThread& thread, Call& call) {
 std::vector<Route> list_read_routes(ReadThread& read_thread) {
   const auto handle_replay = std::bind_front(replay_events, std::ref(read_thread));
   const auto handle_follow = std::bind_front(follow_events, std::ref(read_thread));
-  const std::vector<std::string_view> replay_parameters = {"start",  "end",          "wait",      "kind",
-                                                           "run_id", "last",         "latest",    "operation_id",
-                                                           "tier",   "skip_expired", "skip_lost", "timeout"};
-  const std::vector<std::string_view> follow_parameters = {"start",        "cursor",    "kind",   "run_id",
-                                                           "skip_expired", "skip_lost", "timeout"};
+  const std::vector<std::string_view> replay_parameters = {
+      "start",        "end",  "wait",         "kind",      "run_id",  "last", "latest",
+      "operation_id", "tier", "skip_expired", "skip_lost", "timeout", "field"};
+  const std::vector<std::string_view> follow_parameters = {"start",        "cursor",    "kind",    "run_id",
+                                                           "skip_expired", "skip_lost", "timeout", "field"};
   return {
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}/events", replay_parameters, handle_replay},
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}/follow", follow_parameters, handle_follow},

@@ -20,11 +20,14 @@ constexpr Duration kBurstPause = 50us;
 
 }  // namespace
 
+void ReadThread::start_thread() {
+  if (thread_) return;
+  thread_ = service_runtime_.create_worker_pool("http-read", 1);
+  thread_->submit_job([this] { runtime_.run(); }, {});
+}
+
 uint64_t ReadThread::start_read(ReadDefinition definition, Callback<Chunk> on_chunk) {
-  if (!thread_) {
-    thread_ = service_runtime_.create_worker_pool("http-read", 1);
-    thread_->submit_job([this] { runtime_.run(); }, {});
-  }
+  start_thread();
   consumers_[++last_read_id_] = {std::move(on_chunk)};
   runtime_.post_from_any_thread([this, read_id = last_read_id_, definition = std::move(definition)] {
     const Result<std::shared_ptr<TokenSession>> client = sessions_.get_session(definition.token);
@@ -32,6 +35,23 @@ uint64_t ReadThread::start_read(ReadDefinition definition, Callback<Chunk> on_ch
     reads_[read_id] = {*client, definition.create_reader((*client)->get_session()), definition.format_batch};
     reads_[read_id].reader->limit_batch_size(kMaxBatchBytes);
     read_chunk(read_id);
+  });
+  return last_read_id_;
+}
+
+uint64_t ReadThread::start_summary(std::string token, std::string source, SummaryOptions options,
+                                   Callback<Summary> callback) {
+  start_thread();
+  auto post_summary = [this, callback = std::move(callback)](Result<Summary> summary) {
+    service_runtime_.post_from_any_thread(
+        [callback, summary = std::move(summary)]() mutable { callback(std::move(summary)); });
+  };
+  runtime_.post_from_any_thread([this, read_id = ++last_read_id_, token = std::move(token), source = std::move(source),
+                                 options = std::move(options), post_summary = std::move(post_summary)] {
+    const Result<std::shared_ptr<TokenSession>> client = sessions_.get_session(token);
+    if (!client) return post_summary(client.error());
+    summaries_[read_id] = {
+        *client, std::make_unique<SummaryReader>((*client)->get_session(), std::vector{source}, options, post_summary)};
   });
   return last_read_id_;
 }
@@ -52,7 +72,10 @@ void ReadThread::request_chunks(uint64_t read_id) {
 void ReadThread::end_read(uint64_t read_id) {
   consumers_.erase(read_id);
   pipelined_reads_.erase(read_id);
-  runtime_.post_from_any_thread([this, read_id] { reads_.erase(read_id); });
+  runtime_.post_from_any_thread([this, read_id] {
+    reads_.erase(read_id);
+    summaries_.erase(read_id);
+  });
 }
 
 void ReadThread::read_chunk(uint64_t read_id) {

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "client/read/range_reader.h"
+#include "client/read/summary_reader.h"
 #include "http/session_pool.h"
 
 namespace storylog::http {
@@ -41,6 +42,8 @@ class ReadThread {
   // Makes sure that a chunk is requested. A few reads with large chunks get several at a time. They arrive in order,
   // and none follows an error or the last one.
   void request_chunks(uint64_t read_id);
+  // Returns the id of a new read that has no chunks. `callback` may run after end_read, and be destroyed on any thread.
+  uint64_t start_summary(std::string token, std::string source, SummaryOptions options, Callback<Summary> callback);
   void end_read(uint64_t read_id);
 
  private:
@@ -60,6 +63,13 @@ class ReadThread {
     std::deque<std::optional<Result<Chunk>>> chunks;
   };
 
+  struct SummaryRead {
+    std::shared_ptr<TokenSession> client;
+    std::unique_ptr<SummaryReader> reader;
+  };
+
+  void start_thread();
+
   // These four run on the read thread.
   void read_chunk(uint64_t read_id);
   void handle_batch(uint64_t read_id, Result<EventBatch> batch);
@@ -75,10 +85,11 @@ class ReadThread {
   std::unique_ptr<Timer> delivery_timer_ = service_runtime_.create_timer();
   uint64_t last_read_id_ = 0;
 
-  // These four belong to the read thread.
+  // These five belong to the read thread.
   LinuxRuntime runtime_;
   SessionPool sessions_;
   std::map<uint64_t, Read> reads_;
+  std::map<uint64_t, SummaryRead> summaries_;
   std::unique_ptr<WorkerPool> format_pool_;
 
   std::unique_ptr<WorkerPool> thread_;  // Last, so that the loop has ended before the other members are destroyed.

@@ -16,6 +16,7 @@ std::vector<Route> list_monitoring_routes(RpcClient& node_client, const Address&
 std::vector<Route> list_append_routes();
 std::vector<Route> list_claim_routes();
 std::vector<Route> list_read_routes(ReadThread& read_thread);
+std::vector<Route> list_summary_routes(ReadThread& read_thread);
 std::vector<Route> list_admin_routes();
 std::vector<Route> list_dashboard_routes();
 

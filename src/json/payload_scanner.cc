@@ -10,6 +10,7 @@
 #include <charconv>
 #include <cstdint>
 
+#include "core/bytes.h"
 #include "core/names.h"
 #include "json/json.h"
 #include "json/json_normalizer.h"
@@ -23,21 +24,23 @@ constexpr std::array<std::string_view, 6> kLiterals = {"true", "false", "null", 
 
 bool is_digit(char character) { return character >= '0' && character <= '9'; }
 
-// Returns the first quote, backslash, control character or non-ASCII byte, or `end`.
-[[gnu::always_inline]] inline const char* skip_plain_characters(const char* cursor, const char* end) {
+// Returns the first character for which `is_delimiter` is true, or `end`. It must accept a byte and a vector of them.
+[[gnu::always_inline]] inline const char* find_delimiter(const char* cursor, const char* end,
+                                                         const auto& is_delimiter) {
 #if defined(__SSE2__)
-  // NOLINTBEGIN(portability-simd-intrinsics)
+  using Vector [[gnu::vector_size(16)]] = int8_t;
   for (; end - cursor >= 16; cursor += 16) {
-    const __m128i bytes = _mm_loadu_si128(reinterpret_cast<const __m128i*>(cursor));
-    const __m128i delimiters =
-        _mm_or_si128(_mm_cmpeq_epi8(bytes, _mm_set1_epi8('"')), _mm_cmpeq_epi8(bytes, _mm_set1_epi8('\\')));
-    const unsigned marks = _mm_movemask_epi8(_mm_or_si128(delimiters, _mm_cmplt_epi8(bytes, _mm_set1_epi8(' '))));
+    const unsigned marks = _mm_movemask_epi8(std::bit_cast<__m128i>(is_delimiter(load_value<Vector>(cursor))));
     if (marks != 0) return cursor + std::countr_zero(marks);
   }
-  // NOLINTEND(portability-simd-intrinsics)
 #endif
-  while (cursor < end && static_cast<int8_t>(*cursor) >= ' ' && *cursor != '"' && *cursor != '\\') ++cursor;
+  while (cursor < end && !is_delimiter(static_cast<int8_t>(*cursor))) ++cursor;
   return cursor;
+}
+
+// Returns the first quote, backslash, control character or non-ASCII byte, or `end`.
+[[gnu::always_inline]] inline const char* skip_plain_characters(const char* cursor, const char* end) {
+  return find_delimiter(cursor, end, [](auto bytes) { return (bytes == '"') | (bytes == '\\') | (bytes < ' '); });
 }
 
 // Validates one payload, and reports its members to a Handler, which has these functions:
@@ -67,9 +70,8 @@ class Scanner {
   }
 
   const char* skip_digits(const char* cursor) const {
-    if (!is_digit(peek(cursor))) return nullptr;
-    while (is_digit(peek(++cursor))) continue;
-    return cursor;
+    const char* digits_end = find_delimiter(cursor, end_, [](auto bytes) { return (bytes < '0') | (bytes > '9'); });
+    return digits_end != cursor ? digits_end : nullptr;
   }
 
   [[gnu::always_inline]] const char* scan_string(const char* cursor) {

@@ -67,7 +67,8 @@ struct Merger::Components {
   PackScheduler pack_scheduler{tiers};
   PackRequester pack_requester{tiers, policy};
   RollupWriter rollup_writer{tiers, scans};
-  PackCollector pack_collector{tiers, pack_requester, rollup_writer};
+  StatisticsWriter statistics_writer{tiers, scans.get_statistics()};
+  PackCollector pack_collector{tiers, pack_requester, rollup_writer, statistics_writer};
   ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};

@@ -108,14 +108,9 @@ ExitStatus run_follow(const FollowArguments& arguments, Output& output) {
 
 template <typename Options>
 void add_selection_options(Command& command, ReadArguments<Options>& arguments) {
-  Options& options = arguments.options;
-  command.add_required_option("sources", arguments.sources, "CHRONICLE/STORY, or CHRONICLE for all of its stories");
-  command.add_option("--start", arguments.start,
-                     "RFC 3339, integer nanoseconds, now or now-5m; the default is the oldest retained time");
-  command.add_option("--kind", options.filter.kinds, "Only events of this kind; repeatable");
-  command.add_option("--run-id", options.filter.run_ids, "Only events of this run; repeatable");
-  command.add_flag("--skip-expired", options.skip_expired, "Omit expired and deleted parts instead of failing");
-  command.add_flag("--skip-lost", options.skip_lost, "Read across lost ranges, and list them, instead of failing");
+  add_source_options(command, arguments.sources, arguments.start, arguments.options);
+  command.add_option("--field", arguments.options.fields,
+                     "Reduce JSON payloads to this member, such as eval.loss; repeatable");
 }
 
 void add_query_options(Command& command, ReplayArguments& arguments) {
@@ -127,8 +122,7 @@ void add_query_options(Command& command, ReplayArguments& arguments) {
 template <typename Options>
 void add_read_options(Command& command, ReadArguments<Options>& arguments) {
   add_selection_options(command, arguments);
-  command.add_option("--timeout", arguments.options.timeout,
-                     "Fail if no node with the needed data answers for this long");
+  add_timeout_option(command, arguments.options.timeout);
   command.add_connection_options(arguments.connection);
 }
 
@@ -137,10 +131,7 @@ void declare_read_commands(Command& root) {
   auto& replay_arguments = replay.set_action(run_replay);
   add_read_options(replay, replay_arguments);
   add_query_options(replay, replay_arguments);
-  replay.add_option("--end", replay_arguments.end, "The exclusive end, in the same forms as --start");
-  replay.add_option("--wait", replay_arguments.options.wait,
-                    "Wait for the range to close, if it is due within this time");
-  replay.add_option("--tier", replay_arguments.tier, "Read only from keeper, merged or archive");
+  add_range_options(replay, replay_arguments.end, replay_arguments.tier, replay_arguments.options);
 
   Command& archive_replay = add_archive_command(root, "replay", "Print the archived events of a time range");
   auto& archive_arguments = archive_replay.set_action(run_archive_replay);

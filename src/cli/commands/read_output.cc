@@ -16,17 +16,6 @@ std::string describe_event(const Event& event) {
   return fmt::format("{}  {}", text, event.payload);
 }
 
-std::string describe_verdict(const Verdict& verdict) {
-  std::string text =
-      fmt::format("{}: [{}, {})", verdict.complete ? "complete" : "incomplete", verdict.start, verdict.end);
-  if (!verdict.complete) text += fmt::format("; complete through {}", verdict.complete_through);
-  if (verdict.closes_at) text += fmt::format("; closes at {}", *verdict.closes_at);
-  if (!verdict.overdue_keepers.empty()) text += fmt::format("; overdue: {}", fmt::join(verdict.overdue_keepers, ", "));
-  if (!verdict.skipped_stories.empty()) text += fmt::format("; skipped: {}", fmt::join(verdict.skipped_stories, ", "));
-  if (!verdict.lost_ranges.empty()) text += fmt::format("; lost ranges: {}", verdict.lost_ranges.size());
-  return text;
-}
-
 std::string format_events(const EventBatch& batch, bool is_json) {
   std::string lines;
   lines.reserve(estimate_json_bytes(batch.events));
@@ -42,6 +31,17 @@ std::string format_events(const EventBatch& batch, bool is_json) {
 }
 
 }  // namespace
+
+std::string describe_verdict(const Verdict& verdict) {
+  std::string text =
+      fmt::format("{}: [{}, {})", verdict.complete ? "complete" : "incomplete", verdict.start, verdict.end);
+  if (!verdict.complete) text += fmt::format("; complete through {}", verdict.complete_through);
+  if (verdict.closes_at) text += fmt::format("; closes at {}", *verdict.closes_at);
+  if (!verdict.overdue_keepers.empty()) text += fmt::format("; overdue: {}", fmt::join(verdict.overdue_keepers, ", "));
+  if (!verdict.skipped_stories.empty()) text += fmt::format("; skipped: {}", fmt::join(verdict.skipped_stories, ", "));
+  if (!verdict.lost_ranges.empty()) text += fmt::format("; lost ranges: {}", verdict.lost_ranges.size());
+  return text;
+}
 
 Result<FormattedBatch> BatchFormatter::take_batch() {
   while (pending_batches_.size() < kPendingBatchCount) start_batch();

@@ -34,6 +34,8 @@ class BatchFormatter {
   std::deque<std::future<Result<FormattedBatch>>> pending_batches_;
 };
 
+std::string describe_verdict(const Verdict& verdict);
+
 // Writes one line per event, then the verdict if the batch has one.
 void write_batch(const FormattedBatch& formatted, Output& output);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/read/plan/read_planner.h"
+#include "client/read/scan/payload_reduction.h"
 #include "client/read/scan/selecting_scan.h"
 #include "core/coverage.h"
 #include "core/logging.h"
@@ -22,7 +23,8 @@ ReadSpecification specify_read(std::vector<std::string> sources, Options& option
                          .skips_expired = options.skip_expired,
                          .timeout = options.timeout,
                          .page_bytes = options.page_bytes,
-                         .skips_lost = options.skip_lost}};
+                         .skips_lost = options.skip_lost},
+          .fields = std::move(options.fields)};
 }
 
 ReadSpecification specify_replay(std::vector<std::string> sources, ReplayOptions options, StoryId pinned_story = {}) {
@@ -62,6 +64,7 @@ class RangeReader::Implementation {
 
   void set_layout(StoryLayout layout) { specification_.pinned_layout = std::move(layout); }
   void limit_batch_size(uint32_t max_bytes) { specification_.parameters.max_batch_bytes = max_bytes; }
+  void accept_partial_summaries(SummaryQuery query) { specification_.parameters.summary = std::move(query); }
   void set_unreadable_range_observer(Task observer) {
     specification_.parameters.unreadable_range_observer = std::move(observer);
   }
@@ -156,6 +159,7 @@ class RangeReader::Implementation {
     if (!batch) return handle_error(batch.error());
     can_restart_ = false;
     has_returned_batch_ = true;
+    reduce_payloads(*batch, specification_.fields);
     extend_cursor(*batch);
     if (!specification_.wait) set_cursor(batch->cursor);
     if (batch->verdict) {
@@ -191,6 +195,7 @@ class RangeReader::Implementation {
       ReadSpecification specification = specification_;
       specification.wait = 0ns;
       specification.selection = EventSelection{SelectionMode::kOperationIds};
+      specification.parameters.summary.reset();
       specification.parameters.skips_lost = specification.parameters.skips_expired = true;
       specification.parameters.timeout = std::min(specification.parameters.timeout, kLossListingTimeout);
       loss_reader_ = std::make_unique<Implementation>(session_, std::move(specification));
@@ -245,6 +250,10 @@ RangeReader::~RangeReader() = default;
 void RangeReader::set_layout(StoryLayout layout) { implementation_->set_layout(std::move(layout)); }
 
 void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_batch_size(max_bytes); }
+
+void RangeReader::accept_partial_summaries(SummaryQuery query) {
+  implementation_->accept_partial_summaries(std::move(query));
+}
 
 void RangeReader::set_unreadable_range_observer(Task observer) {
   implementation_->set_unreadable_range_observer(std::move(observer));

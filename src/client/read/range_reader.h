@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/session.h"
+#include "schema/summary_query.h"
 #include "storylog/read.h"
 
 namespace storylog {
@@ -28,6 +29,8 @@ class RangeReader {
   void set_layout(StoryLayout layout);
   // Ends each batch after `max_bytes`, if `page_bytes` is higher. Must precede read_batch.
   void limit_batch_size(uint32_t max_bytes);
+  // Lets a replay without a selection return partial summaries in place of some events. Must precede read_batch.
+  void accept_partial_summaries(SummaryQuery query);
   // With `skip_lost`, runs `observer` for each skipped range whose loss no catalog records. Must precede read_batch.
   void set_unreadable_range_observer(Task observer);
   // With `skip_lost`, passes each ReadShardReply::last_loss_at to `observer`. Must precede read_batch.

@@ -18,6 +18,7 @@
 #include "runtime/callback_scope.h"
 #include "schema/event_selection.h"
 #include "schema/read_messages.h"
+#include "schema/summary_query.h"
 
 namespace storylog {
 
@@ -64,7 +65,8 @@ struct ReadParameters {
   // The last story that a follow has opened for each named path, or no id if it has skipped that story as deleted.
   // Shared like `follow_start`, and null in a replay.
   std::shared_ptr<std::map<std::string, StoryId>> followed_stories;
-  Timestamp deleted_through;  // From the cursor of a resumed follow. See CursorExtension.
+  Timestamp deleted_through;            // From the cursor of a resumed follow. See CursorExtension.
+  std::optional<SummaryQuery> summary;  // See RangeReader::accept_partial_summaries.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };

@@ -6,8 +6,11 @@
 #include "client/read/follow/partition_feed.h"
 #include "client/read/plan/chronicle_cache.h"
 #include "client/read/plan/layout_refresh.h"
+#include "core/lru_cache.h"
 
 namespace storylog {
+
+struct CachedSummary;
 
 // What the reads of one session share.
 struct SharedReadState {
@@ -33,6 +36,7 @@ struct SharedReadState {
   CoordinatorContact coordinator_contact;
   ChronicleCache chronicles;
   client::ClaimCache claims;
+  LruCache<std::string, std::shared_ptr<const CachedSummary>> summaries{64 * kMiB};  // See SummaryReader.
 };
 
 }  // namespace storylog

@@ -2,6 +2,7 @@
 #include <variant>
 
 #include "client/read/range_reader.h"
+#include "client/read/summary_reader.h"
 #include "client/threaded/client_thread.h"
 #include "storylog/client.h"
 
@@ -134,6 +135,24 @@ Result<ReplayResult> EventSource::replay(ReplayOptions options) const {
 
 Reader EventSource::scan(ReplayOptions options) const {
   return Reader(std::make_shared<ReaderState>(thread_, paths_, std::move(options)));
+}
+
+Result<Summary> EventSource::summarize(SummaryOptions options) const {
+  return thread_->wait_for_callback<Summary>(
+      [&](auto callback) { summarize(std::move(options), std::move(callback)); });
+}
+
+void EventSource::summarize(SummaryOptions options, std::function<void(Result<Summary>)> callback) const {
+  thread_->start_operation<Summary>(
+      [&loop = *thread_->get_loop(), paths = paths_, options = std::move(options)](Session&,
+                                                                                   const Callback<Summary>& on_result) {
+        const uint64_t id = loop.allocate_object_id();
+        loop.get_or_create_object<SummaryReader>(id, paths, options, [&loop, id, on_result](Result<Summary> summary) {
+          on_result(std::move(summary));
+          loop.release_object(id);
+        });
+      },
+      std::move(callback));
 }
 
 Reader EventSource::follow(FollowOptions options) const {

@@ -70,6 +70,16 @@ void SegmentLocator::search_extents(const Lookup& lookup, std::span<const Extent
   lookup.callback(std::move(listing));
 }
 
+void SegmentLocator::find_pack(const Extent& name, std::span<const Extent> extents, const Callback<Extent>& callback) {
+  extents = find_extents_from(extents, name.start);
+  if (!extents.empty() && extents.front().file == name.file) return callback(extents.front());
+  if (extents.empty() || extents.front().level == 0)
+    return callback(make_error(ErrorCode::kNotFound, "the catalog does not name pack {:016x}", name.file));
+  load_manifest(name.pack_story, extents.front(), [this, name, callback](const Result<ManifestPointer>& manifest) {
+    manifest ? find_pack(name, (*manifest)->extents, callback) : callback(manifest.error());
+  });
+}
+
 void SegmentLocator::load_manifest(StoryId story, const Extent& extent, const Callback<ManifestPointer>& callback) {
   const Key key(extent.file, extent.bytes.offset);
   const ManifestPointer* manifest = manifests_.find(key);

@@ -35,6 +35,9 @@ class SegmentLocator {
   // `prefetch_end` are loaded in the background.
   void list_segments(StoryId story, Timestamp timestamp, Freshness freshness, const Callback<SegmentListing>& callback,
                      Timestamp prefetch_end = {});
+  // Yields the whole extent of the pack with the key `name`, or kNotFound unless it is among `extents` or below them.
+  // `callback` may run at once.
+  void find_pack(const Extent& name, std::span<const Extent> extents, const Callback<Extent>& callback);
   // `callback` may be empty. It runs at once if the manifest is cached.
   void load_manifest(StoryId story, const Extent& extent, const Callback<ManifestPointer>& callback);
 

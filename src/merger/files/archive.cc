@@ -61,10 +61,32 @@ void Archive::upload_file(std::function<EncodedUpload()> encode, const Callback<
 
 void Archive::read_ranges(const Extent& extent, const std::vector<ByteRange>& ranges,
                           const Callback<std::string>& callback) {
+  read_grouped_ranges(std::bind_front(&Archive::read_range, this, extent), ranges, callback);
+}
+
+void Archive::read_object_ranges(const std::string& key, const std::vector<ByteRange>& ranges,
+                                 const Callback<std::string>& callback) {
+  const auto read_object_range = [this, key](ByteRange range, const Callback<std::string>& on_done) {
+    const auto job = [this, key, range] { return store_->read_object(key, range.offset, range.size_bytes); };
+    if (!get_status()) return post_result(runtime_, on_done, get_status().error());
+    read_pool_->compute_result(job, [this, on_done](Result<std::string> bytes) {
+      if (bytes || bytes.error().code == ErrorCode::kNotFound) {
+        last_read_time_ = runtime_.get_monotonic_time();
+      } else {
+        handle_failure(bytes.error());
+      }
+      on_done(std::move(bytes));
+    });
+  };
+  read_grouped_ranges(read_object_range, ranges, callback);
+}
+
+void Archive::read_grouped_ranges(const RangeReader& read_range, const std::vector<ByteRange>& ranges,
+                                  const Callback<std::string>& callback) {
   const auto groups = std::make_shared<const std::vector<RangeGroup>>(group_nearby_ranges(ranges));
   const auto contents = std::make_shared<std::vector<std::string>>(groups->size());
-  const auto read_group = [this, extent, groups, contents](size_t index, const Callback<void>& on_done) {
-    read_range(extent, (*groups)[index].bytes, [contents, index, on_done](Result<std::string> bytes) {
+  const auto read_group = [read_range, groups, contents](size_t index, const Callback<void>& on_done) {
+    read_range((*groups)[index].bytes, [contents, index, on_done](Result<std::string> bytes) {
       if (bytes) (*contents)[index] = std::move(*bytes);
       on_done(bytes ? Result<void>() : bytes.error());
     });
@@ -94,6 +116,11 @@ void Archive::read_summary(const Extent& extent, const Callback<FileSummary>& ca
 void Archive::read_manifest_copy(const Extent& extent, const Callback<std::string>& callback) {
   run_job(
       *read_pool_, [this, extent] { return read_summarized_manifest(*store_, extent); }, callback);
+}
+
+void Archive::delete_derived_object(const std::string& key) {
+  run_maintenance_job<void>([key](ObjectStore& store) { return store.delete_object(key); },
+                            [](const Result<void>& /*deleted*/) {});
 }
 
 void Archive::delete_object(const ArchiveObject& object, const Callback<void>& callback) {

@@ -34,6 +34,9 @@ class Archive {
   // Yields the concatenation of `ranges` of the extent's file. A missing or truncated object is kDataLoss.
   // Nearby ranges share a request, and the requests are concurrent.
   void read_ranges(const Extent& extent, const std::vector<ByteRange>& ranges, const Callback<std::string>& callback);
+  // Like read_ranges, for any object. A missing one is kNotFound.
+  void read_object_ranges(const std::string& key, const std::vector<ByteRange>& ranges,
+                          const Callback<std::string>& callback);
   // Returns when a request of read_ranges last succeeded.
   MonotonicTime get_last_read_time() const { return last_read_time_; }
   void read_summary(const Extent& extent, const Callback<FileSummary>& callback);
@@ -41,6 +44,9 @@ class Archive {
   void read_manifest_copy(const Extent& extent, const Callback<std::string>& callback);
   // Deletes the file's summary and then `object`. Requires that all entries of the file are obsolete.
   void delete_object(const ArchiveObject& object, const Callback<void>& callback);
+
+  // Deletes a rollup or statistics in the background. After a failure, a later listing finds the object again.
+  void delete_derived_object(const std::string& key);
 
   // Runs `job(ObjectStore&)`, which returns a Result<T>, on threads that neither reads nor uploads wait for.
   template <typename T, typename Job>
@@ -58,6 +64,10 @@ class Archive {
       callback(std::move(result));
     });
   }
+  using RangeReader = std::function<void(ByteRange, const Callback<std::string>&)>;
+
+  void read_grouped_ranges(const RangeReader& read_range, const std::vector<ByteRange>& ranges,
+                           const Callback<std::string>& callback);
   void read_range(const Extent& extent, ByteRange range, const Callback<std::string>& callback);
   void handle_failure(const Error& error);
 

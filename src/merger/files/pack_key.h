@@ -13,6 +13,7 @@ constexpr const char* kPackPrefix = "packs/";
 constexpr std::string_view kPackSuffix = ".pack";
 constexpr std::string_view kSummarySuffix = ".summary";
 constexpr std::string_view kRollupSuffix = ".rollup";
+constexpr std::string_view kStatisticsSuffix = ".statistics";
 
 // The extent of a rollup's segment is that of its manifest, with the `bytes` and the index of the segment.
 inline bool is_rollup(const Extent& extent) { return extent.level > 0 && extent.index_size_bytes > 0; }

@@ -40,8 +40,13 @@ struct PackCollector::Page {
   bool has_failed = false;
 };
 
-PackCollector::PackCollector(Tiers& tiers, PackRequester& requester, RollupWriter& rollups)
-    : tiers_(tiers), requester_(requester), rollups_(rollups), timer_(tiers.runtime.create_timer()) {
+PackCollector::PackCollector(Tiers& tiers, PackRequester& requester, RollupWriter& rollups,
+                             StatisticsWriter& statistics)
+    : tiers_(tiers),
+      requester_(requester),
+      rollups_(rollups),
+      statistics_(statistics),
+      timer_(tiers.runtime.create_timer()) {
   if (tiers.archive.is_configured()) schedule_pass();
 }
 
@@ -110,6 +115,7 @@ void PackCollector::review_pack(const PagePointer& page, size_t index, const Tas
                                           review_pack(page, index, on_done);
                                         });
     }
+    if (*state == SegmentState::kLive && !statistics_.review_pack(pack, record)) unsettled_story_ = story;
     record_state(*page, pack, *record, *state);
     if (*state == SegmentState::kLive) rollups_.review_pack(pack, record);
     const ObjectInfo* object = pack.find_object();

@@ -6,6 +6,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/packs/pack_requester.h"
 #include "merger/packs/rollup_writer.h"
+#include "merger/summary/statistics_writer.h"
 
 namespace storylog {
 
@@ -17,7 +18,7 @@ namespace storylog {
 // record proves it expired, and only once the archive's mirror has that record.
 class PackCollector {
  public:
-  PackCollector(Tiers& tiers, PackRequester& requester, RollupWriter& rollups);
+  PackCollector(Tiers& tiers, PackRequester& requester, RollupWriter& rollups, StatisticsWriter& statistics);
 
  private:
   struct Page;
@@ -38,6 +39,7 @@ class PackCollector {
   Tiers& tiers_;
   PackRequester& requester_;
   RollupWriter& rollups_;
+  StatisticsWriter& statistics_;
   StoryId last_story_;  // Of the running pass.
   uint64_t pass_count_ = 0;
   // A pass has found only live, permanent packs that end at or before these times. Most passes skip them.

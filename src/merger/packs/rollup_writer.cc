@@ -1,7 +1,6 @@
 #include "merger/packs/rollup_writer.h"
 
 #include "core/coverage.h"
-#include "merger/catalog/catalog_edits.h"
 
 namespace storylog {
 namespace {
@@ -16,31 +15,26 @@ void RollupWriter::review_pack(const ListedPack& pack, const CatalogRecordPointe
   if (pack.name.level == 0) return;
   const ObjectInfo* object = pack.find_object(kRollupSuffix);
   const bool has_expired_events = pack.name.start < record->expired_through;
-  if (object != nullptr && (has_expired_events || object->size_bytes < kRollupHeaderBytes)) {
-    return tiers_.archive.run_maintenance_job<void>(
-        [key = object->key](ObjectStore& store) { return store.delete_object(key); },
-        [](const Result<void>& /*deleted*/) {});
-  }
+  if (object != nullptr && (has_expired_events || object->size_bytes < kRollupHeaderBytes))
+    return tiers_.archive.delete_derived_object(object->key);
   if (object != nullptr || has_expired_events || builds_.get_requests().size() >= kMaxQueuedBuildCount) return;
   const auto start_build = [this, name = pack.name, record](const Callback<void>& callback) {
-    tiers_.runtime.post_task([=, this] { find_manifest({name, callback}, record->extents); });
+    tiers_.runtime.post_task([=, this] {
+      tiers_.locator.find_pack(name, record->extents, [this, callback](const Result<Extent>& manifest) {
+        manifest ? start_rollup({*manifest, callback}) : callback(manifest.error());
+      });
+    });
   };
   builds_.join_request(pack.name.file, start_build, {});
 }
 
-void RollupWriter::find_manifest(Build build, std::span<const Extent> extents) {
-  extents = find_extents_from(extents, build.manifest.start);
-  if (extents.empty() || extents.front().level == 0) return build.callback({});
-  const Extent& extent = extents.front();
-  const bool is_found = extent.file == build.manifest.file;
-  if (is_found) build.manifest = extent;
-  const auto on_loaded = [this, build, is_found](const Result<SegmentLocator::ManifestPointer>& manifest) {
+void RollupWriter::start_rollup(const Build& build) {
+  const auto on_loaded = [this, build](const Result<SegmentLocator::ManifestPointer>& manifest) {
     if (!manifest) return build.callback(manifest.error());
-    if (!is_found) return find_manifest(build, (*manifest)->extents);
     // A plan uses no rollup of a manifest without a run table, which has a lost range or very many runs.
     (*manifest)->run_table.empty() ? upload_rollup(build) : read_events(build, {build.manifest.start});
   };
-  tiers_.locator.load_manifest(build.manifest.pack_story, extent, on_loaded);
+  tiers_.locator.load_manifest(build.manifest.pack_story, build.manifest, on_loaded);
 }
 
 void RollupWriter::read_events(const Build& build, const StoryPosition& position) {

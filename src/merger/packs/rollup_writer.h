@@ -19,12 +19,12 @@ class RollupWriter {
 
  private:
   struct Build {
-    Extent manifest;  // It has only the fields of its key until find_manifest has finished.
+    Extent manifest;
     Callback<void> callback;
     std::shared_ptr<RollupEncoder> encoder = std::make_shared<RollupEncoder>();
   };
 
-  void find_manifest(Build build, std::span<const Extent> extents);
+  void start_rollup(const Build& build);
   void read_events(const Build& build, const StoryPosition& position);
   void upload_rollup(const Build& build);
 

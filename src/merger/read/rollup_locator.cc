@@ -78,8 +78,7 @@ void RollupLocator::report_failure(const Extent& rollup, const Error& error) {
   if (error.code != ErrorCode::kDataLoss) return;
   const std::string key = make_pack_key(rollup, kRollupSuffix);
   STORYLOG_LOG(kInfo, "replacing the derived archive object {}: {}", key, error);
-  tiers_.archive.run_maintenance_job<void>([key](ObjectStore& store) { return store.delete_object(key); },
-                                           [](const Result<void>& /*deleted*/) {});
+  tiers_.archive.delete_derived_object(key);
 }
 
 }  // namespace storylog

@@ -11,6 +11,7 @@ namespace {
 // Merged reads share the disks and the workers, and archive reads mostly wait.
 constexpr size_t kMergedSlotCount = 32;
 constexpr size_t kArchiveSlotCount = 96;
+constexpr size_t kSummarySlotCount = 16;
 constexpr size_t kMaxQueuedCallCount = 4096;
 constexpr size_t kMaxIdleScanCount = 512;
 constexpr size_t kMaxIdleBytes = 256 * kMiB;
@@ -25,13 +26,16 @@ constexpr Duration kMaxVouchedRunDuration = 3s;
 ScanPool::ScanPool(Tiers& tiers)
     : tiers_(tiers),
       segments_(tiers.fetcher),
+      merged_summaries_(tiers.runtime, kSummarySlotCount, kMaxQueuedCallCount),
+      archive_summaries_(tiers.runtime, kSummarySlotCount, kMaxQueuedCallCount),
       merged_plans_(tiers.runtime, kMergedSlotCount, kMaxQueuedCallCount),
       archive_plans_(tiers.runtime, kArchiveSlotCount, kMaxQueuedCallCount),
       merged_scans_(tiers.runtime, kMergedSlotCount, kMaxQueuedCallCount),
       archive_scans_(tiers.runtime, kArchiveSlotCount, kMaxQueuedCallCount),
       eviction_timer_(tiers.runtime, 1s, [this] {
         evict_idle_scans();
-        for (FairQueue* queue : {&merged_plans_, &archive_plans_, &merged_scans_, &archive_scans_})
+        for (FairQueue* queue : {&merged_summaries_, &archive_summaries_, &merged_plans_, &archive_plans_,
+                                 &merged_scans_, &archive_scans_})
           queue->remove_abandoned_reads();
       }) {}
 
@@ -39,8 +43,8 @@ ScanPool::ScanPool(Tiers& tiers)
 void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback, ReadTicketPointer ticket) {
   const CatalogRecordPointer cached = tiers_.catalog.find_newest_record(request.story);
   // A selection can omit more events if its plan covers the whole range.
-  const bool needs_whole_range =
-      request.selection.mode != SelectionMode::kAll && find_idle_scan(request) == idle_scans_.end();
+  const bool needs_whole_range = (request.selection.mode != SelectionMode::kAll || request.summary) &&
+                                 find_idle_scan(request) == idle_scans_.end();
   const bool is_cached =
       cached && cached->merged_through > (needs_whole_range ? request.end - 1ns : request.position.timestamp);
   if (!is_cached && refresh_count_ >= kMaxQueuedCallCount) {
@@ -62,13 +66,17 @@ void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback, R
 bool ScanPool::is_making_progress(const ReadTicket& ticket) const {
   if (ticket.queue == nullptr) return false;
   const MonotonicTime now = tiers_.get_monotonic_time();
-  const bool uses_archive = ticket.queue == &archive_plans_ || ticket.queue == &archive_scans_;
-  const bool has_archive_progress = uses_archive && tiers_.archive.get_last_read_time() > now - kMaxProgressAge;
-  if (ticket.start_time) return has_archive_progress && now - *ticket.start_time < kMaxVouchedRunDuration;
-  return has_archive_progress || ticket.queue->get_last_success_time() > now - kMaxProgressAge;
+  const bool uses_archive =
+      ticket.queue == &archive_plans_ || ticket.queue == &archive_scans_ || ticket.queue == &archive_summaries_;
+  const bool is_summary = ticket.queue == &merged_summaries_ || ticket.queue == &archive_summaries_;
+  const bool has_shared_progress = (uses_archive && tiers_.archive.get_last_read_time() > now - kMaxProgressAge) ||
+                                   (is_summary && summarizer_.get_last_progress_time() > now - kMaxProgressAge);
+  if (ticket.start_time) return has_shared_progress && now - *ticket.start_time < kMaxVouchedRunDuration;
+  return has_shared_progress || ticket.queue->get_last_success_time() > now - kMaxProgressAge;
 }
 
 void ScanPool::plan_call(CallIterator call) {
+  if (call->request.summary) return queue_summary(call);
   if (!ScanPlanner::needs_plan(call->request)) return queue_scan(call);
   if (const auto idle = find_idle_scan(call->request); idle != idle_scans_.end()) {
     call->plan = idle->scan->get_plan();
@@ -76,6 +84,38 @@ void ScanPool::plan_call(CallIterator call) {
   }
   const CatalogRecordPointer record = tiers_.catalog.find_newest_record(call->request.story);
   queue_plan(call, record && ScanPlanner::needs_archive(call->request, *record));
+}
+
+void ScanPool::queue_summary(CallIterator call) {
+  ReadTierRequest& request = call->request;
+  const Timestamp start = request.position.timestamp;
+  if (!request.position.operation_id.empty()) {
+    // A partial summary must have all events of a timestamp or none.
+    request.end = start + 1ns;
+    return replace_summary_by_scan(call);
+  }
+  const auto on_page = [this, call](Result<TierPage> page) {
+    call->ticket->queue->release_slot(*call->ticket, page.has_value());
+    page ? finish_call(call, std::move(page)) : replace_summary_by_scan(call);
+  };
+  const auto on_slot = [this, call, start, on_page](const Result<void>& slot) {
+    if (!slot) return finish_call(call, slot.error());
+    const CatalogRecordPointer record = tiers_.catalog.find_newest_record(call->request.story);
+    if (record && record->expired_through <= start && start < record->merged_through)
+      return summarizer_.summarize_page(call->request, record, on_page);
+    post_result(tiers_.runtime, Callback<TierPage>(on_page),
+                Error{ErrorCode::kUnavailable, "the record lacks the position"});
+  };
+  const CatalogRecordPointer record = tiers_.catalog.find_newest_record(request.story);
+  const bool uses_archive = record && starts_in_archive(*record, {start, request.end});
+  (uses_archive ? archive_summaries_ : merged_summaries_).request_slot(call->ticket, on_slot);
+}
+
+void ScanPool::replace_summary_by_scan(CallIterator call) {
+  STORYLOG_COVER("merger.summary_replaced_by_scan");
+  call->request.summary.reset();
+  call->request.accepts_slices = false;
+  plan_call(call);
 }
 
 void ScanPool::queue_plan(CallIterator call, bool uses_archive) {

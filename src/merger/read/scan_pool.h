@@ -6,13 +6,14 @@
 
 #include "merger/read/fair_queue.h"
 #include "merger/read/tier_scan.h"
+#include "merger/summary/summarizer.h"
 
 namespace storylog {
 
 // Serves pages from a bounded number of scans. A scan stays cached after its page, for the request that continues it.
 //
 // Plans and scans have separate queues, because a plan may wait for an id holder's scan. Those that read the archive
-// have their own queues too, so that a stalled archive blocks no other read.
+// have their own queues too, so that a stalled archive blocks no other read. The same holds for summaries.
 class ScanPool {
  public:
   explicit ScanPool(Tiers& tiers);
@@ -23,6 +24,7 @@ class ScanPool {
   // Returns whether the read is slow only because of other reads, or of the archive's latency.
   bool is_making_progress(const ReadTicket& ticket) const;
   RollupLocator& get_rollups() { return rollups_; }
+  StatisticsReader& get_statistics() { return summarizer_.get_statistics(); }
 
  private:
   struct Call {
@@ -43,6 +45,9 @@ class ScanPool {
   };
 
   void plan_call(CallIterator call);
+  void queue_summary(CallIterator call);
+  // Answers a request for a summary with events, or with the error that a replay would get.
+  void replace_summary_by_scan(CallIterator call);
   void queue_plan(CallIterator call, bool uses_archive);
   void queue_scan(CallIterator call);
   FairQueue& select_scan_queue(const Call& call);
@@ -58,6 +63,9 @@ class ScanPool {
   SegmentCache segments_;
   RollupLocator rollups_{tiers_};
   ScanPlanner planner_{tiers_, segments_, rollups_};
+  Summarizer summarizer_{tiers_, segments_};
+  FairQueue merged_summaries_;
+  FairQueue archive_summaries_;
   FairQueue merged_plans_;
   FairQueue archive_plans_;
   FairQueue merged_scans_;

@@ -17,6 +17,10 @@ class SliceList {
   // Adds all of a segment, up to `max_end`.
   void add_segment(const Extent& extent, Timestamp max_end);
 
+  void remove_slices_through(Timestamp end) {
+    std::erase_if(slices_, [end](const Slice& slice) { return slice.end <= end; });
+  }
+
   // Returns whether reading the slices concurrently is faster than continuing one scan.
   bool is_worth_splitting() const { return slices_.size() > 2; }
   // Names the holders of each slice's first segment. All readers get the same two mergers for an archived segment.

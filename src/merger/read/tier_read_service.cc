@@ -19,6 +19,11 @@ Result<void> validate_request(const ReadTierRequest& request) {
   if (request.requests_blocks && (!is_empty_filter(request.filter) || request.selection.mode != SelectionMode::kAll)) {
     return Error{ErrorCode::kInvalidArgument, "requests_blocks requires an empty filter and no selection"};
   }
+  if (request.summary) {
+    if (request.requests_blocks || request.selection.mode != SelectionMode::kAll)
+      return Error{ErrorCode::kInvalidArgument, "summary excludes requests_blocks and a selection"};
+    if (auto valid = validate_summary_query(*request.summary); !valid) return valid;
+  }
   if (auto valid = validate_selection(request.selection); !valid) return valid;
   return validate_filter(request.filter);
 }

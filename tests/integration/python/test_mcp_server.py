@@ -49,7 +49,7 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
     async def use_session(session):
         names = {tool.name for tool in (await session.list_tools()).tools}
         claim_names = {"claim", "renew_claim", "release_claim", "finish_claim", "list_claims"}
-        assert names == {"list_stories", "get_usage", "append", "replay"} | claim_names
+        assert names == {"list_stories", "get_usage", "append", "replay", "summarize"} | claim_names
         for is_duplicate in [False, True]:
             ack = await call_tool(session, "append", story=story.path, payload=payload, operation_id="null")
             assert (ack["duplicate"], ack["operation_id"]) == (is_duplicate, "null")
@@ -63,6 +63,29 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
         error = await session.call_tool("replay", {"path": f"{chronicle_name}/absent"})
         assert error.isError
         assert "NOT_FOUND" in error.content[0].text
+
+    run_session(use_session)
+
+
+def test_summarizes_in_pages_of_the_same_range(run_session, story):
+    with story.writer() as writer:
+        for index in range(1000):
+            writer.append({"score": index / 2, "text": "x"}, run_id=f"run-{index}")
+    arguments = {"path": story.path, "fields": ["score"], "group_by": ["run_id"], "order_by": "-score.max"}
+
+    async def use_session(session):
+        best = await call_tool(session, "summarize", limit=1, **arguments)
+        assert (best["verdict"], best["row_count"], best["truncated"]) == ("complete", 1000, False)
+        [row] = best["rows"]
+        assert (row["run_id"], row["count"], row["fields"]["score"]["sum"]) == ("run-999", 1, 499.5)
+        pages = [await call_tool(session, "summarize", silent_since="now", **arguments)]
+        while pages[-1]["truncated"]:
+            story.append({"score": 1000}, run_id="run-0")
+            pages.append(await call_tool(session, "summarize", **arguments | pages[-1]["next_page"]))
+        assert len(pages) > 2
+        assert [row["run_id"] for page in pages for row in page["rows"]] == [f"run-{999 - i}" for i in range(1000)]
+        reply = await call_tool(session, "replay", path=story.path, run_ids=["run-3"], fields=["score"])
+        assert [event["payload"] for event in reply["events"]] == ['{"score":1.5}']
 
     run_session(use_session)
 

@@ -174,7 +174,15 @@ void AppendWorkload::start_claim(const std::string& story, const std::string& op
 }
 
 std::string AppendWorkload::draw_payload() {
-  return fmt::format("{:.<{}}", history_.appends.size(), random_.draw_integer(1, client_.scenario.max_payload_bytes));
+  const size_t size_bytes = random_.draw_integer(1, client_.scenario.max_payload_bytes);
+  if (!client_.scenario.has_summaries || random_.draw_bool(0.1))
+    return fmt::format("{:.<{}}", history_.appends.size(), size_bytes);
+  // Large values cancel, so a sum that is not exact depends on the order.
+  const double value = random_.draw_choice({0x1p70, -0x1p70, static_cast<double>(history_.appends.size()) / 8});
+  const std::string object = fmt::format(R"({{"index":{},"{}":{}}})", history_.appends.size(), kSummarizedField, value);
+  std::string payload = fmt::format("{:<{}}", object, size_bytes);
+  history_.field_values[compute_hash64(payload)] = value;
+  return payload;
 }
 
 void AppendWorkload::send_append(AppendCall request, const std::string& payload, Writer* racing_writer) {

@@ -12,6 +12,7 @@
 #include "schema/claim_event.h"
 #include "schema/event_selection.h"
 #include "storylog/claim.h"
+#include "storylog/summary.h"
 
 namespace storylog::simulation {
 
@@ -130,12 +131,24 @@ struct ReadCall {
   std::optional<Error> error;
 };
 
+constexpr const char* kSummarizedField = "value";
+
+struct SummaryCall {
+  std::string source;
+  SummaryOptions options;  // The start is a Timestamp or absent.
+  Timestamp call_time;
+  Timestamp return_time;  // As in ReadCall.
+  Result<Summary> result = Error{ErrorCode::kUnavailable, "the call did not return"};
+};
+
 // Each list is in call order. Adding a call keeps references to earlier ones valid.
 struct History {
   std::deque<AppendCall> appends;
   std::deque<UnleasedClaimCall> claims;
   std::deque<LeaseCall> leases;
   std::deque<ReadCall> reads;
+  std::deque<SummaryCall> summaries;
+  std::map<uint64_t, double> field_values;           // Of kSummarizedField, by payload hash.
   std::map<std::string, Timestamp> deleted_stories;  // When each one's deletion was first requested, with any outcome.
   std::deque<DeletionCall> deletions;
   std::set<std::string> recreated_stories;      // Their explicit creation was requested.

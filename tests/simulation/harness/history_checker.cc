@@ -11,6 +11,7 @@
 #include "core/operation_id.h"
 #include "schema/id_record.h"
 #include "simulation/harness/lease_checker.h"
+#include "simulation/harness/summary_checker.h"
 
 namespace storylog::simulation {
 namespace {
@@ -99,6 +100,7 @@ class HistoryChecker {
       if (read.verdict) check_verdict(read, *read.verdict);
       if (read.error) check_read_error(read, *read.error);
     }
+    for (const SummaryCall& call : history_.summaries) check_summary(call);
     return std::move(violations_);
   }
 
@@ -447,6 +449,17 @@ class HistoryChecker {
       report_violation("verdict: complete={} end={} is inconsistent in {}", verdict.complete, verdict.end,
                        describe_read(read));
     }
+  }
+
+  void check_summary(const SummaryCall& call) {
+    ReadCall read{.sources = {call.source},
+                  .start = std::get<Timestamp>(call.options.start.value_or(Timestamp())),
+                  .call_time = call.call_time,
+                  .return_time = call.return_time};
+    if (!call.result) return check_read_error(read, call.result.error());
+    read.complete_through = call.result->verdict.complete_through;
+    const std::string violation = find_summary_violation(history_, final_events_, call, *call.result);
+    if (!violation.empty()) report_violation("summary: {}, in {}", violation, describe_read(read));
   }
 
   void check_read_error(const ReadCall& read, const Error& error) {

@@ -148,6 +148,7 @@ Scenario draw_scenario(SeededRandom& random) {
     scenario.supplied_timestamp_delay = random.draw_duration({0s, scenario.fault_phase_duration * 3 / 2});
   scenario.has_leases = random.draw_bool();
   if (scenario.machine_names.empty() && random.draw_bool(0.3)) draw_zones(random, scenario);
+  scenario.has_summaries = random.draw_bool();
   return scenario;
 }
 

@@ -36,6 +36,7 @@ struct Scenario {
   Duration supplied_timestamp_delay{};  // Until then all events get keeper stamps, so default windows stay narrow.
   bool has_hot_story = false;           // The first story gets enough events for an automatic split.
   bool has_permanent_follows = false;
+  bool has_summaries = false;
   bool has_resharding = false;
   bool has_drains = false;
   bool has_leases = false;

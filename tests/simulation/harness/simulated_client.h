@@ -4,6 +4,7 @@
 #include "simulation/harness/append_workload.h"
 #include "simulation/harness/lease_workload.h"
 #include "simulation/harness/read_workload.h"
+#include "simulation/harness/summary_workload.h"
 
 namespace storylog::simulation {
 
@@ -16,6 +17,7 @@ struct SimulatedClient {
   AppendWorkload appends{context};
   LeaseWorkload leases{context};
   ReadWorkload reads{context};
+  SummaryWorkload summaries{context};
   AdminWorkload administration{context};
 };
 

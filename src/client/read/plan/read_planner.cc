@@ -27,16 +27,6 @@ Result<void> validate_bound(std::string_view name, const TimeBound& bound) {
   return validate_timestamp(name, std::get<Timestamp>(bound));
 }
 
-// A start before every event is harmless, but such an end would give an empty, complete range.
-Result<void> validate_end(const TimeBound& end) {
-  if (auto valid = validate_bound("end", end); !valid) return valid;
-  const Timestamp* time = std::get_if<Timestamp>(&end);
-  if (time == nullptr || *time == Timestamp() || *time >= Timestamp(100ms)) return {};
-  return make_error(ErrorCode::kInvalidArgument,
-                    "end={} precedes every event: an integer time is in nanoseconds, so it means {}",
-                    get_nanoseconds(*time), *time);
-}
-
 Result<void> validate_sources(const std::vector<std::string>& sources) {
   if (sources.empty()) return Error{ErrorCode::kInvalidArgument, "a read needs at least one story or chronicle"};
   for (const std::string& source : sources) {
@@ -66,6 +56,16 @@ bool may_lack_unknown_range(const StoryLayout& layout, const ReadSpecification& 
 
 }  // namespace
 
+// A start before every event is harmless, but such an end would give an empty, complete range.
+Result<void> validate_end_bound(std::string_view name, const TimeBound& end) {
+  if (auto valid = validate_bound(name, end); !valid) return valid;
+  const Timestamp* time = std::get_if<Timestamp>(&end);
+  if (time == nullptr || *time == Timestamp() || *time >= Timestamp(100ms)) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "{}={} precedes every event: an integer time is in nanoseconds, so it means {}", name,
+                    get_nanoseconds(*time), *time);
+}
+
 Result<void> validate_specification(const ReadSpecification& specification) {
   const ReadParameters& parameters = specification.parameters;
   if (!specification.selection) return specification.selection.error();
@@ -78,7 +78,8 @@ Result<void> validate_specification(const ReadSpecification& specification) {
   }
   for (const Result<void>& valid :
        {specification.pinned_story ? Result<void>() : validate_sources(specification.sources),
-        validate_bound("start", specification.start.value_or(Timestamp())), validate_end(specification.end),
+        validate_bound("start", specification.start.value_or(Timestamp())),
+        validate_end_bound("end", specification.end), validate_field_paths(specification.fields),
         validate_duration("wait", specification.wait.value_or(0ns), 0ns),
         validate_duration("timeout", parameters.timeout, 1ms), validate_filter(parameters.filter)}) {
     if (!valid) return valid;
@@ -293,8 +294,9 @@ void ReadPlanner::resolve_now() {
         if (!now) return finish_planning(now.error());
         session_.raise_min_timestamp(*now);
         plan_.parameters.barrier_indexes = now_resolver_->get_barrier_indexes();
-        if (plan_.parameters.selection.mode != SelectionMode::kAll && specification_.wait > 0ns)
-          now_resolver_->request_closes();
+        const bool returns_few_events =
+            plan_.parameters.selection.mode != SelectionMode::kAll || plan_.parameters.summary;
+        if (returns_few_events && specification_.wait > 0ns) now_resolver_->request_closes();
         now_ = *now;
         finish_if_resolved();
       });

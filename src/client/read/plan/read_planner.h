@@ -21,6 +21,7 @@ struct ReadSpecification {
   std::optional<Duration> wait;  // Absent in a follow.
   ReadParameters parameters;     // The planner sets the range, the wait deadline and the selection.
   Result<EventSelection> selection = EventSelection();
+  std::vector<std::string> fields;
   bool is_after_restore = false;        // The sources existed before a restore, so a missing one is lost.
   bool requires_fresh_layouts = false;  // The read waits for a coordinator instead of using cached layouts.
 };
@@ -68,6 +69,7 @@ class ReadPlanner {
   CallbackScope scope_;
 };
 
+Result<void> validate_end_bound(std::string_view name, const TimeBound& end);
 Result<void> validate_specification(const ReadSpecification& specification);
 Timestamp resolve_bound(const TimeBound& bound, Timestamp now);
 

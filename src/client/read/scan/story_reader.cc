@@ -16,7 +16,13 @@ const EventSelection kSelectAll;
 StorySelection select_story(const ReadParameters& parameters, StoryLayout layout, StoryRole role, StoryIndex index) {
   STORYLOG_CHECK((role == StoryRole::kRegistry) == (index == 0));
   if (role == StoryRole::kRegistry) return {std::move(layout), kMatchAll, kSelectAll, std::nullopt};
-  return {std::move(layout), parameters.filter, parameters.selection, parameters.tier, index, parameters.skips_lost};
+  return {std::move(layout),
+          parameters.filter,
+          parameters.selection,
+          parameters.tier,
+          index,
+          parameters.skips_lost,
+          parameters.summary ? &*parameters.summary : nullptr};
 }
 
 }  // namespace

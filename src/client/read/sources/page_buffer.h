@@ -19,6 +19,7 @@ struct StorySelection {
   std::optional<Tier> tier;
   StoryIndex index = 0;
   bool skips_lost = false;
+  const SummaryQuery* summary = nullptr;
   Task refresh_layout;
 };
 

@@ -30,14 +30,16 @@ SliceFetch::SliceFetch(ReadContext& context, const StorySelection& story, StoryP
       request_{.story = story.layout.story.id,
                .position = std::move(start),
                .end = slice.end,
+               .filter = story.filter,
                .max_bytes = kPageBytes,
                .tier = story.tier,
                .accepts_slices = true,
-               .requests_blocks = true,
+               .requests_blocks = story.summary == nullptr,
                .includes_lost_ranges = story.skips_lost},
       preferred_mergers_(slice.mergers),
       on_reply_(std::move(on_reply)),
       call_(context.get_session(), *this) {
+  if (story.summary != nullptr) request_.summary = *story.summary;
   call_.start_call(kMergerHedgeDelay, context_.get_parameters().timeout);
 }
 

@@ -20,7 +20,8 @@ void request_tier_page(Session& session, HedgedCall& call, const NodeEndpoint& m
 // Fails unless `reply` is a page that ends after `position`.
 Result<void> check_progress(const Result<ReadTierReply>& reply, const StoryPosition& position);
 
-// Fetches the first page of a slice as segment blocks, and decodes it. The merger decodes an oversized row group.
+// Fetches the first page of a slice as a partial summary, or as segment blocks, which it decodes.
+// The merger decodes an oversized row group.
 class SliceFetch final : private HedgedCall::Handler {
  public:
   // A page ends at a row group boundary, and this is the size of a full row group.

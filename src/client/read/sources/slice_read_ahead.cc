@@ -42,7 +42,7 @@ void SliceReadAhead::start_fetches() {
   // A page far ahead would occupy the budget while the long slice before it is read.
   size_t distance_bytes = 0;
   for (auto range = ranges_.begin(); range != ranges_.end() && distance_bytes < budget_bytes; ++range) {
-    distance_bytes += range->slice.estimated_bytes;
+    distance_bytes += story_.summary != nullptr ? kMinChargedBytes : range->slice.estimated_bytes;
     if (range->fetch) continue;
     used_bytes += SliceFetch::kPageBytes;
     if (used_bytes > budget_bytes && range != ranges_.begin()) return;

@@ -8,7 +8,8 @@
 
 namespace storylog {
 
-// Reads consecutive slices of an unfiltered story from several mergers at once, and yields their events in order.
+// Reads consecutive slices of an unfiltered story, or of a summary, from several mergers at once, and yields their
+// events in order.
 // All instances of a session divide one memory budget.
 class SliceReadAhead {
  public:

@@ -33,7 +33,8 @@ void TierSource::request_page() {
 }
 
 bool TierSource::can_read_ahead() const {
-  return is_empty_filter(story_.filter) && story_.selection.mode == SelectionMode::kAll &&
+  return (is_empty_filter(story_.filter) || story_.summary != nullptr) &&
+         story_.selection.mode == SelectionMode::kAll &&
          context_.get_parameters().page_bytes >= kMinReadAheadPageBytes &&
          SliceReadAhead::has_capacity(context_.get_session());
 }
@@ -65,6 +66,7 @@ void TierSource::send_attempt(const NodeEndpoint& node) {
                           .accepts_slices = can_read_ahead(),
                           .includes_lost_ranges = story_.skips_lost,
                           .selection = story_.selection};
+  if (story_.summary != nullptr) request.summary = *story_.summary;
   limit_selection(request, context_.get_parameters().unselected_times);
   request_tier_page(
       context_.get_session(), call_, node, std::move(request),

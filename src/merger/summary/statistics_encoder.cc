@@ -1,0 +1,204 @@
+#include "merger/summary/statistics_encoder.h"
+
+#include <array>
+
+#include "core/logging.h"
+#include "storage/segment/sealed_record.h"
+#include "summary/block_events.h"
+#include "summary/event_aggregator.h"
+#include "summary/partial_summary.h"
+
+namespace storylog {
+namespace {
+
+constexpr size_t kMaxColumnCount = 64;  // Of each kind.
+constexpr size_t kMaxKindCount = 256;
+constexpr std::array<Duration, 4> kCells = {1min, 1h, 24h, 0ns};
+constexpr size_t kMaxMemoryBytes = 256 * kMiB;
+// These three are sizes before compression.
+constexpr size_t kNegligibleBytes = 16 * kKiB;
+constexpr size_t kMaxBytesWithCells = 8 * kMiB;
+constexpr size_t kMaxStatisticsBytes = 64 * kMiB;
+
+SummaryTable create_table(std::vector<std::string> paths, Duration cell) {
+  return SummaryTable({std::move(paths), /*groups_by_kind=*/true, /*groups_by_run_id=*/true, cell});
+}
+
+// The statistics of one range while they are collected.
+class StatisticsDraft {
+ public:
+  struct Kind {
+    EventAggregator aggregator;
+    bool lacks_paths = false;  // Besides those that `aggregator` has refused.
+  };
+
+  explicit StatisticsDraft(size_t cell_index = 0) : cell_index_(cell_index) {}
+
+  // Returns null if the draft has too many kinds. `paths` applies only to a new kind.
+  Kind* find_or_add_kind(std::string_view name, const std::vector<std::string>& paths = {}) {
+    auto kind = kinds_.find(name);
+    if (kind == kinds_.end() && kinds_.size() < kMaxKindCount)
+      kind =
+          kinds_.emplace(name, Kind{EventAggregator(create_table(paths, kCells[cell_index_]), kMaxColumnCount)}).first;
+    return kind == kinds_.end() ? nullptr : &kind->second;
+  }
+
+  // Returns false if even a draft without cells is too large.
+  bool limit_memory() {
+    const auto is_too_large = [this] { return sum_tables(&SummaryTable::estimate_memory_bytes) > kMaxMemoryBytes; };
+    while (is_too_large() && has_cells()) *this = copy_with_cell(cell_index_ + 1);
+    return !is_too_large();
+  }
+
+  // Takes the finest cell that is small compared with the events, or that at most doubles the number of groups.
+  std::string encode_object(const Extent& pack) {
+    const auto get_encoded_bytes = [](const SummaryTable& table) { return encode_summary_table(table).size(); };
+    const size_t max_bytes = std::clamp<size_t>(pack.record_bytes / 100, kNegligibleBytes, kMaxBytesWithCells);
+    size_t size_bytes = sum_tables(get_encoded_bytes);
+    if (size_bytes > max_bytes && has_cells()) {
+      const size_t min_group_count = copy_with_cell(kCells.size() - 1).sum_tables(&SummaryTable::get_group_count);
+      while (size_bytes > max_bytes && sum_tables(&SummaryTable::get_group_count) > 2 * min_group_count) {
+        *this = copy_with_cell(cell_index_ + 1);
+        size_bytes = sum_tables(get_encoded_bytes);
+      }
+    }
+    if (size_bytes > std::clamp<size_t>(pack.record_bytes / 2, kNegligibleBytes, kMaxStatisticsBytes))
+      return encode_omitted_statistics(pack);
+    StatisticsIndex index{.file = pack.file, .cell = kCells[cell_index_]};
+    std::string sections;
+    const auto append_section = [&](const std::string& content) {
+      const size_t offset = sections.size();
+      sections += seal_bytes(content);
+      return ByteRange{offset, sections.size() - offset};
+    };
+    for (const auto& [name, kind] : kinds_) {
+      const SummaryTable& table = kind.aggregator.get_table();
+      KindStatistics entry{name, append_section(table.encode_groups()), {}, has_all_paths(kind)};
+      for (size_t field_index = 0; field_index < table.get_query().fields.size(); ++field_index)
+        entry.columns[table.get_query().fields[field_index]] = append_section(table.encode_column(field_index));
+      if (index.kinds.empty() || table.get_first_timestamp() < index.first_timestamp)
+        index.first_timestamp = table.get_first_timestamp();
+      index.last_timestamp = std::max(index.last_timestamp, table.get_last_timestamp());
+      index.kinds.push_back(std::move(entry));
+    }
+    index.sections_bytes = sections.size();
+    return encode_statistics_object(index, sections);
+  }
+
+ private:
+  static bool has_all_paths(const Kind& kind) { return !kind.lacks_paths && kind.aggregator.has_all_paths(); }
+  bool has_cells() const { return cell_index_ + 1 < kCells.size(); }
+
+  size_t sum_tables(const std::function<size_t(const SummaryTable&)>& get_value) const {
+    size_t total = 0;
+    for (const auto& [name, kind] : kinds_) total += get_value(kind.aggregator.get_table());
+    return total;
+  }
+
+  StatisticsDraft copy_with_cell(size_t cell_index) const {
+    StatisticsDraft copy(cell_index);
+    for (const auto& [name, kind] : kinds_) {
+      const SummaryTable& table = kind.aggregator.get_table();
+      Kind& target = *copy.find_or_add_kind(name, table.get_query().fields);
+      target.lacks_paths = !has_all_paths(kind);
+      const Result<void> added = add_summary_table(target.aggregator.get_table(), encode_summary_table(table));
+      STORYLOG_CHECK(added.has_value(), "cannot coarsen statistics: {}", added.error());
+    }
+    return copy;
+  }
+
+  size_t cell_index_;
+  std::map<std::string, Kind, std::less<>> kinds_;
+};
+
+// Adds the kind with the paths whose values every child knows. Returns false if the draft has too many kinds.
+bool add_joined_kind(StatisticsDraft& draft, const std::string& name, std::span<const KindStatistics* const> children) {
+  std::vector<std::string> paths;
+  for (const KindStatistics* child : children) {
+    for (const auto& column : child->columns) {
+      const std::string& path = column.first;
+      const auto knows_path = [&](const KindStatistics* kind) {
+        return kind->has_all_paths || kind->columns.contains(path);
+      };
+      if (std::ranges::count(paths, path) == 0 && std::ranges::all_of(children, knows_path)) paths.push_back(path);
+    }
+  }
+  const bool lacks_paths =
+      paths.size() > kMaxColumnCount || !std::ranges::all_of(children, &KindStatistics::has_all_paths);
+  paths.resize(std::min(paths.size(), kMaxColumnCount));
+  StatisticsDraft::Kind* kind = draft.find_or_add_kind(name, paths);
+  if (kind != nullptr) kind->lacks_paths = lacks_paths;
+  return kind != nullptr;
+}
+
+Result<void> add_child(StatisticsDraft& draft, const StatisticsIndex& index, std::string_view object) {
+  const std::string_view content = object.substr(std::min<size_t>(*decode_sections_offset(object), object.size()));
+  for (const KindStatistics& kind : index.kinds) {
+    SummaryTable& table = draft.find_or_add_kind(kind.kind)->aggregator.get_table();
+    const std::optional<SectionList> sections = select_sections(index, table.get_query(), {.kinds = {kind.kind}});
+    if (!sections)
+      return make_error(ErrorCode::kDataLoss, "the statistics of pack {:016x} are inconsistent", index.file);
+    std::string bytes;
+    for (const ByteRange& section : *sections) bytes += get_section(content, section);
+    if (auto added = add_sections(table, *sections, bytes, {}); !added) return added;
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> encode_pack_statistics(const Extent& pack, const EncodedSegment& segment) {
+  StatisticsDraft draft;
+  for (const BlockRead& read : plan_block_reads(segment.index, {})) {
+    if (read.is_oversized()) return encode_omitted_statistics(pack);
+    std::string bytes;
+    for (const ByteRange& range : read.ranges) bytes += get_section(segment.bytes, range);
+    StatisticsDraft::Kind* kind = nullptr;
+    std::string_view kind_name;
+    bool has_too_many_kinds = false;
+    const auto add_event = [&](const EventView& event, uint32_t rank) {
+      if (kind == nullptr || event.kind != kind_name) kind = draft.find_or_add_kind(kind_name = event.kind);
+      has_too_many_kinds |= kind == nullptr;
+      if (kind != nullptr) kind->aggregator.add_event(event, rank);
+    };
+    if (auto visited = visit_block_events(read, bytes, {}, /*needs_payloads=*/true, add_event); !visited)
+      return visited.error();
+    if (has_too_many_kinds || !draft.limit_memory()) return encode_omitted_statistics(pack);
+  }
+  return draft.encode_object(pack);
+}
+
+Result<std::string> encode_manifest_statistics(const Extent& manifest, std::span<const Extent> extents,
+                                               std::span<const std::string> children) {
+  STORYLOG_CHECK(extents.size() == children.size());
+  std::vector<StatisticsIndex> indexes;
+  size_t cell_index = 0;
+  for (size_t child_index = 0; child_index < children.size(); ++child_index) {
+    Result<StatisticsIndex> index = decode_statistics_index(extents[child_index], children[child_index]);
+    if (!index) return index.error();
+    if (index->is_omitted) return encode_omitted_statistics(manifest);
+    cell_index =
+        std::max<size_t>(cell_index, std::find(kCells.begin(), kCells.end() - 1, index->cell) - kCells.begin());
+    indexes.push_back(std::move(*index));
+  }
+  std::map<std::string, std::vector<const KindStatistics*>> kinds;
+  for (const StatisticsIndex& index : indexes) {
+    for (const KindStatistics& kind : index.kinds) kinds[kind.kind].push_back(&kind);
+  }
+  StatisticsDraft draft(cell_index);
+  for (const auto& [name, parts] : kinds) {
+    if (!add_joined_kind(draft, name, parts)) return encode_omitted_statistics(manifest);
+  }
+  for (size_t child_index = 0; child_index < children.size(); ++child_index) {
+    const Result<void> added = add_child(draft, indexes[child_index], children[child_index]);
+    if (!added) return added.error();
+    if (!draft.limit_memory()) return encode_omitted_statistics(manifest);
+  }
+  return draft.encode_object(manifest);
+}
+
+std::string encode_omitted_statistics(const Extent& pack) {
+  return encode_statistics_object({.file = pack.file, .is_omitted = true}, {});
+}
+
+}  // namespace storylog

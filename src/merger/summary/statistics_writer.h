@@ -1,0 +1,33 @@
+#pragma once
+
+#include <memory>
+
+#include "merger/files/pack_objects.h"
+#include "merger/summary/statistics_reader.h"
+
+namespace storylog {
+
+// Writes the missing statistics of permanent packs from their events, and those of manifests from their children's. It
+// gives up after any failure, because the next listing shows the pack again.
+class StatisticsWriter {
+ public:
+  StatisticsWriter(Tiers& tiers, StatisticsReader& reader);
+
+  // Requires that `record` names the listed pack. Deletes statistics that may count expired events. Returns false if
+  // the pack still needs statistics.
+  bool review_pack(const ListedPack& pack, const CatalogRecordPointer& record);
+
+ private:
+  // Each yields the object of `pack`.
+  void derive_statistics(const Extent& pack, const Callback<std::string>& callback);
+  void join_statistics(const Extent& manifest, std::vector<Extent> extents, const Callback<std::string>& callback);
+
+  void upload_statistics(const Extent& pack, const Callback<void>& callback, Result<std::string> object);
+
+  Tiers& tiers_;
+  StatisticsReader& reader_;
+  RequestCoalescer<SegmentFileId, void> builds_;
+  const std::unique_ptr<WorkerPool> pool_;
+};
+
+}  // namespace storylog

@@ -1,0 +1,1 @@
+storylog_add_library(summary storylog_json storylog_schema storylog_segment)

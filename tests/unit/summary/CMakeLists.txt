@@ -1,0 +1,1 @@
+storylog_add_test(summary storylog_summary)
