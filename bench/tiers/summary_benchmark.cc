@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "bench/events/event_generator.h"
+#include "core/bytes.h"
 #include "core/hash.h"
 #include "core/logging.h"
 #include "storylog/client.h"

@@ -94,6 +94,7 @@ void StatisticsReader::read_object(const Extent& pack, const Callback<std::strin
 }
 
 void StatisticsReader::report_failure(const Extent& pack, const Error& error) {
+  if (is_retryable(error.code)) return;
   entries_.insert(pack.file, {nullptr, tiers_.get_monotonic_time() + tiers_.options.collect_interval},
                   kEntryOverheadBytes);
   if (error.code != ErrorCode::kDataLoss) return;

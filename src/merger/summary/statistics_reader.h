@@ -29,8 +29,8 @@ class StatisticsReader {
   // Yields the whole object, without the caches, once its index is verified.
   void read_object(const Extent& pack, const Callback<std::string>& callback);
 
-  // Ignores the statistics for a while. Deletes them if `error` shows that they are damaged, so that they are written
-  // again.
+  // Ignores the statistics for a while if `error` shows that they are missing or damaged. Deletes damaged ones, so that
+  // they are written again.
   void report_failure(const Extent& pack, const Error& error);
   void forget_statistics(const Extent& pack) { entries_.erase(pack.file); }
 

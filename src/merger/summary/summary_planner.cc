@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "merger/catalog/catalog_edits.h"
 #include "runtime/concurrent_loop.h"
 
 namespace storylog {
@@ -55,7 +54,8 @@ class SummaryPlanner : public std::enable_shared_from_this<SummaryPlanner> {
   }
 
   void add_extents(std::span<const Extent> extents) {
-    for (const Extent& extent : find_extents_from(extents, get_start())) {
+    for (const Extent& extent : extents) {
+      if (extent.end <= get_start()) continue;
       if (extent.start >= end_) return;
       if (extent.is_lost) return stop_before(extent);
       const bool may_have_loss = extent.level > 0 && !extent.excludes_loss;

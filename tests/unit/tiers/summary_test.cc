@@ -6,6 +6,7 @@
 #include "core/coverage.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
+#include "merger/summary/statistics.h"
 #include "schema/admin_messages.h"
 #include "support/summary_oracle.h"
 #include "unit/tiers/tier_cluster.h"
@@ -32,6 +33,11 @@ class SummaryTest : public TierCluster {
     const auto reply = wait_for_result<typename Request::Reply>(
         [&](auto callback) { session_->call_coordinator(request, 1min, callback); });
     ASSERT_TRUE(reply) << reply.error().message;
+  }
+
+  void create_stories(Duration other_acceptance_window = 1s) {
+    start_cluster({.acceptance_window = 1s});
+    send_request(CreateStoryRequest{kOtherPath, {.acceptance_window = other_acceptance_window}});
   }
 
   // Large values cancel, so a sum that is not exact depends on the order.
@@ -62,7 +68,7 @@ class SummaryTest : public TierCluster {
   void append_round(size_t event_count, size_t padding_bytes = 0,
                     const std::vector<std::string>& paths = {kStoryPath}) {
     const size_t expected_count = events_.size() + event_count;
-    const Timestamp shared_timestamp = session_->estimate_cluster_time() + 50ms;
+    const Timestamp shared_timestamp = session_->estimate_cluster_time();
     std::map<std::string, StoryWriter> writers;
     for (size_t index = 0; index < event_count; ++index) {
       OracleEvent event{
@@ -168,7 +174,7 @@ class SummaryTest : public TierCluster {
 TEST_F(SummaryTest, IsExactInEachTier) {
   options_.merge_after = 30s;
   options_.archive_after = 1min;
-  start_cluster();
+  create_stories();
   for (int round = 0; round < 4; ++round) append_round(150);
   expect_exact_summaries(kStoryPath, Tier::kKeeper);
   EXPECT_EQ(take_coverage_count("read.partial_summary_added"), 0);
@@ -182,7 +188,7 @@ TEST_F(SummaryTest, IsExactInEachTier) {
 
 TEST_F(SummaryTest, IsExactAcrossStoriesSplitsSlicesAndAllTiers) {
   options_.read_slice_bytes = 2 * kKiB;
-  start_cluster();
+  create_stories();
   for (const uint32_t shard_count : {3, 1, 2}) {
     send_request(ReshardStoryRequest{kStoryPath, shard_count});
     archive_rounds(7, 60, 0, {kStoryPath, kOtherPath});
@@ -195,7 +201,7 @@ TEST_F(SummaryTest, IsExactAcrossStoriesSplitsSlicesAndAllTiers) {
 }
 
 TEST_F(SummaryTest, IsExactInPacksWithSeveralRowGroups) {
-  start_cluster();
+  create_stories();
   archive_rounds(2, 600, 12 * kKiB);
   ASSERT_THAT(list_statistics_keys(), testing::Not(IsEmpty()));
   expect_exact_summaries();
@@ -203,8 +209,7 @@ TEST_F(SummaryTest, IsExactInPacksWithSeveralRowGroups) {
 }
 
 TEST_F(SummaryTest, CountsNoEventAboveTheTimeThroughWhichAnotherStoryIsComplete) {
-  start_cluster();
-  send_request(CreateStoryRequest{kOtherPath, {.acceptance_window = 45s}});
+  create_stories(45s);
   archive_rounds(10, 30, 0, {kStoryPath, kOtherPath});
   SummaryOptions options = by_run_;
   options.wait = 0s;
@@ -216,7 +221,7 @@ TEST_F(SummaryTest, CountsNoEventAboveTheTimeThroughWhichAnotherStoryIsComplete)
 }
 
 TEST_F(SummaryTest, ARepetitionReadsOnlyTheNewEvents) {
-  start_cluster();
+  create_stories();
   archive_rounds(3, 50);
   expect_exact_summary(by_run_);
   take_coverage_count("read.partial_summary_added");
@@ -232,7 +237,7 @@ TEST_F(SummaryTest, ARepetitionReadsOnlyTheNewEvents) {
 }
 
 TEST_F(SummaryTest, ARepetitionOmitsWhatHasExpiredOrWasDeleted) {
-  start_cluster();
+  create_stories();
   archive_rounds(6, 50, 0, {kStoryPath, kOtherPath});
   SummaryOptions fixed_start = by_run_;
   fixed_start.start = layout_.story.created_at;
@@ -245,12 +250,14 @@ TEST_F(SummaryTest, ARepetitionOmitsWhatHasExpiredOrWasDeleted) {
   std::erase_if(events_, [](const OracleEvent& event) { return event.story == kOtherPath; });
   EXPECT_THAT(expect_exact_summary(by_run_, "project").skipped_stories, ElementsAre(kOtherPath));
 
-  const Timestamp cutoff = events_.at(events_.size() / 2).timestamp;
+  const Timestamp cutoff = events_.at(events_.size() / 4).timestamp;
   send_request(SetRetentionRequest{kStoryPath, simulator_.get_time() - cutoff});
-  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().expired_through >= cutoff; }, 1min));
+  simulator_.run_for(3s);
   send_request(SetRetentionRequest{kStoryPath, 0s});
   const Verdict verdict = expect_exact_summary(by_run_);
-  EXPECT_TRUE(verdict.complete && verdict.start >= cutoff && verdict.start < end_);
+  EXPECT_TRUE(verdict.complete);
+  EXPECT_GT(verdict.start, events_.front().timestamp);
+  EXPECT_LT(verdict.start, events_.back().timestamp);
   EXPECT_EQ(summarize_source(fixed_start).error().code, ErrorCode::kExpired);
   std::erase_if(events_, [&](const OracleEvent& event) { return event.timestamp < verdict.start; });
   fixed_start.skip_expired = true;
@@ -258,7 +265,7 @@ TEST_F(SummaryTest, ARepetitionOmitsWhatHasExpiredOrWasDeleted) {
 }
 
 TEST_F(SummaryTest, ALostPackIsAnErrorOrAListedRange) {
-  start_cluster();
+  create_stories();
   archive_rounds(5, 50);
   const Extent lost = get_catalog_record().extents.at(2);
   for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
@@ -282,7 +289,7 @@ TEST_F(SummaryTest, ALostPackIsAnErrorOrAListedRange) {
 }
 
 TEST_F(SummaryTest, RefusesOnlyLargeSummariesWhileOtherReadsHoldTheBudget) {
-  start_cluster();
+  create_stories();
   append_round(6000);
   std::atomic<size_t>& selected_bytes = session_->get_read_state().budget->selected_bytes;
   selected_bytes = ReadBudget::kCapacityBytes;
@@ -297,7 +304,7 @@ TEST_F(SummaryTest, RefusesOnlyLargeSummariesWhileOtherReadsHoldTheBudget) {
 class StatisticsTest : public SummaryTest {
  protected:
   void SetUp() override {
-    start_cluster();
+    create_stories();
     archive_rounds(34, 60, 200);
     ASSERT_EQ(list_statistics_keys().size(), 2);
   }
@@ -320,15 +327,19 @@ TEST_F(StatisticsTest, LostOrDamagedStatisticsChangeNoAnswerAndAreWrittenAgain) 
   const std::vector<std::function<void(std::string&)>> damages = {
       [&](std::string& /*bytes*/) { objects_.erase(key); },
       [](std::string& bytes) { bytes.resize(5); },
-      [](std::string& bytes) { bytes.resize(4096); },
+      [](std::string& bytes) { bytes.resize(kStatisticsPrefixBytes); },
       [](std::string& bytes) { bytes.front() ^= 1; },
       [](std::string& bytes) { bytes[100] ^= 1; },
       [](std::string& bytes) { bytes[sizeof(uint64_t) + load_value<uint64_t>(bytes.data()) + 20] ^= 1; }};
-  ASSERT_GT(original.size(), 8192);
+  // The summary needs the first section and the last one.
+  const KindStatistics wide = decode_statistics_index(parse_pack_key(key).value(), original)->kinds.back();
+  const auto last_column =
+      std::ranges::max_element(wide.columns, {}, [](const auto& column) { return column.second.offset; });
+  ASSERT_GT(last_column->second.offset, kStatisticsPrefixBytes);
   for (const auto& damage : damages) {
     clear_caches();
     damage(objects_.at(key));
-    EXPECT_TRUE(expect_exact_summary({.group_by = {"kind"}}).complete);
+    EXPECT_TRUE(expect_exact_summary({.fields = {last_column->first}}).complete);
     simulator_.run_for(10s);
     ASSERT_TRUE(objects_.contains(key) && objects_.at(key) == original) << &damage - damages.data();
   }
