@@ -85,6 +85,7 @@ void KeeperService::register_handlers() {
   register_partition_handler<LowerMinRetentionRequest>();
   register_partition_handler<ChangeClaimRequest>();
   register_partition_handler<ListClaimsRequest>();
+  register_partition_handler<GetClaimFloorRequest>();
   register_partition_handler<WidenShardWindowRequest>();
   register_partition_handler<RestoreShardRequest>(get_shard_partition);
   register_partition_handler<CreateShardRequest>(get_shard_partition);
@@ -177,7 +178,7 @@ size_t KeeperService::compute_index_bytes() const {
 
 KeeperLoad KeeperService::make_load_report() const {
   const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
-  // Spare CPU time that is spent on latency is no load, and a long tick must not hide load.
+  // Spare CPU time that is spent on latency is no load.
   const double load_factor = context_.tick_selector.compute_load_factor();
   const double own_utilization = std::min(load_factor * cpu_meter.get_own_utilization(), 1.0);
   const double other_utilization = cpu_meter.get_cpu_utilization() - cpu_meter.get_own_utilization();

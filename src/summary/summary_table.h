@@ -6,7 +6,7 @@
 #include <string_view>
 #include <vector>
 
-#include "schema/summary_query.h"
+#include "schema/protocol/summary_query.h"
 #include "storylog/event.h"
 #include "summary/exact_sum.h"
 

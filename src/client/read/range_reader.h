@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "client/session.h"
-#include "schema/summary_query.h"
+#include "schema/protocol/summary_query.h"
 #include "storylog/read.h"
 
 namespace storylog {

@@ -16,9 +16,9 @@
 #include "client/session.h"
 #include "core/time_set.h"
 #include "runtime/callback_scope.h"
-#include "schema/event_selection.h"
-#include "schema/read_messages.h"
-#include "schema/summary_query.h"
+#include "schema/protocol/event_selection.h"
+#include "schema/protocol/read_messages.h"
+#include "schema/protocol/summary_query.h"
 
 namespace storylog {
 

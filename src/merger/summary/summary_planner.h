@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "merger/summary/statistics_reader.h"
-#include "schema/merger_messages.h"
+#include "schema/protocol/tier_messages.h"
 
 namespace storylog {
 

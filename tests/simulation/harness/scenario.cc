@@ -149,6 +149,7 @@ Scenario draw_scenario(SeededRandom& random) {
   scenario.has_leases = random.draw_bool();
   if (scenario.machine_names.empty() && random.draw_bool(0.3)) draw_zones(random, scenario);
   scenario.has_summaries = random.draw_bool();
+  vary_setting(random, scenario.node_options.merger.evict_ids_after, {1s, 1s, 4s});
   return scenario;
 }
 

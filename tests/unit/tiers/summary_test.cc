@@ -7,7 +7,7 @@
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
 #include "merger/summary/statistics.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "support/summary_oracle.h"
 #include "unit/tiers/tier_cluster.h"
 
