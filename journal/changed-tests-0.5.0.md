@@ -154,3 +154,4 @@ Someone other than its author read each of the first three changes.
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Not reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Not reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
+| The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |

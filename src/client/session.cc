@@ -17,7 +17,8 @@ constexpr Duration kShardLookupTimeout = 1s;
 Session::Session(Runtime& runtime, std::vector<Address> coordinators,
                  std::function<std::vector<Address>()> discover_coordinators)
     : runtime_(runtime),
-      rpc_client_(runtime, /*has_priority=*/false, kIdleConnectionTimeout),
+      // The replies to a server's requests must not wait behind the requests of its clients.
+      rpc_client_(runtime, /*has_priority=*/discover_coordinators != nullptr, kIdleConnectionTimeout),
       scheduler_(runtime),
       discover_coordinators_(std::move(discover_coordinators)),
       routes_(*this),

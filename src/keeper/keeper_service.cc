@@ -12,6 +12,13 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
 
+// A saturated keeper takes tens of milliseconds to read each connection once. The steps of the handoff that relieves it
+// must not each wait that long, nor must the requests on which the appends of other keepers depend.
+template <typename Request>
+constexpr bool kHasPriority =
+    std::is_same_v<Request, HandOffShardRequest> || std::is_same_v<Request, TransferShardRequest> ||
+    std::is_same_v<Request, RegisterIdsRequest> || std::is_same_v<Request, ResolveIdsRequest>;
+
 // Returns the number of event records. Their content is validated after admission.
 Result<size_t> validate_append_framing(const AppendCall& call) {
   if (call.request.sequence == 0) return Error{ErrorCode::kInvalidArgument, "append request has sequence=0"};
@@ -64,6 +71,7 @@ template <typename Request, typename Function>
 void KeeperService::register_partition_handler(Function get_partition) {
   context_.node.server.register_handler<Request>(
       [this, get_partition](Request request, Responder<typename Request::Reply> responder) {
+        if (kHasPriority<Request>) responder.raise_connection_priority();
         const PartitionId partition = std::invoke(get_partition, request);
         PartitionReplica* replica = find_replica(partition);
         if (replica == nullptr) return send_rejection(responder, make_no_replica_rejection(partition));
@@ -119,6 +127,7 @@ void KeeperService::register_handlers() {
       [this](const GetKeeperLoadRequest& request, const Responder<KeeperLoad>& responder) {
         if (auto valid = validate_recipient(context_.node.self, request.node_name); !valid)
           return responder.send_error(valid.error());
+        responder.raise_connection_priority();  // A late report misses the balancer's round.
         if (request.has_allowances) {
           context_.quotas.set_allowances(request.allowances, context_.node.runtime.get_monotonic_time());
           quota_file_.store_allowances(request.allowances);

@@ -21,11 +21,11 @@ constexpr Duration kMaxFastCommitLatency = 3ms;
 constexpr Duration kMinLevelDuration = 500ms;
 constexpr Duration kMaxLevelDuration = 32s;
 constexpr Duration kStableDuration = 2s;
-// Work that exceeds its average by this factor is rising, and the utilization is extrapolated by at most the second.
-constexpr double kMinRisingWorkFactor = 1.25;
+// Work is rising if it grows by this factor in two consecutive intervals. One such interval follows every stall.
+constexpr double kMinRisingWorkFactor = 1.1;
 constexpr double kMaxExtrapolationFactor = 1.5;
 
-constexpr double kWorkPerRequest = 4;
+constexpr double kWorkPerRequest = 1.5;
 constexpr double kWorkPerEntry = 60;
 constexpr double kWorkPerRegisteredId = 0.25;
 constexpr size_t kMinLargeRequestEventCount = 32;
@@ -97,19 +97,21 @@ bool TickSelector::is_level_sufficient(size_t level_index, double margin) const 
          (level_index > 0 || rates_.commit_seconds <= max_commit_seconds);
 }
 
-double TickSelector::extrapolate_utilization(Duration interval, double utilization) const {
-  const auto compute_work = [](const Load& load) {
-    return kWorkPerRequest * load.requests + load.events + load.other_work;
-  };
-  const double factor = compute_work(counts_) / convert_to_seconds(interval) / std::max(compute_work(rates_), 1.0);
-  return factor < kMinRisingWorkFactor ? utilization : utilization * std::min(factor, kMaxExtrapolationFactor);
+double TickSelector::update_work_trend(Duration interval) {
+  const double work_rate =
+      (kWorkPerRequest * counts_.requests + counts_.events + counts_.other_work) / convert_to_seconds(interval);
+  const double factor = work_rate / std::max(std::exchange(work_rate_, work_rate), 1.0);
+  const double lower_factor = std::min(factor, std::exchange(work_factor_, factor));
+  // The measured utilization lags by one interval, and the next update comes after another.
+  return lower_factor < kMinRisingWorkFactor ? 1 : std::min(factor * factor, kMaxExtrapolationFactor);
 }
 
 void TickSelector::update_averages(Duration interval, double utilization) {
-  // A backlog would grow while the averages follow an overload, so its samples replace them.
-  const double expected_utilization = extrapolate_utilization(interval, utilization);
+  const double rise_factor = update_work_trend(interval);
+  const double expected_utilization = utilization * rise_factor;
   const bool exceeds_limit = expected_utilization > get_level().max_utilization;
-  const bool is_overloaded = exceeds_limit && (has_exceeded_limit_ || expected_utilization > utilization);
+  // A backlog would grow while the averages follow an overload, so its samples replace them.
+  const bool is_overloaded = exceeds_limit && (has_exceeded_limit_ || rise_factor > 1);
   has_exceeded_limit_ = exceeds_limit;
   const double weight = is_overloaded ? 1 : std::min(1.0 * interval / kSmoothingTime, 1.0);
   const auto add_sample = [weight](double& average, double sample) { average += weight * (sample - average); };

@@ -59,8 +59,8 @@ class TickSelector {
   double predict_work_ratio(const Level& level) const;
   // `margin` is the share of each limit that must remain unused.
   bool is_level_sufficient(size_t level_index, double margin) const;
-  // Returns more than `utilization`, which lags, if the work since the last update is well above its average.
-  double extrapolate_utilization(Duration interval, double utilization) const;
+  // Returns the factor by which rising work will have raised the utilization at the next update, or 1.
+  double update_work_trend(Duration interval);
   void update_averages(Duration interval, double utilization);
   void change_level(size_t level_index);
 
@@ -73,6 +73,8 @@ class TickSelector {
   Load rates_;
   double writer_count_ = 0;
   double utilization_ = 0;
+  double work_rate_ = 0;    // In the last interval.
+  double work_factor_ = 0;  // Its ratio to that of the previous one.
   Duration level_duration_{};
   Duration min_level_duration_;      // Before a change to a lower level.
   bool has_lowered_level_ = false;   // In the last change.

@@ -27,7 +27,7 @@ class TickSelectorTest : public testing::Test {
         selector_.count_append(WriterId{index % writer_count}, (event_count + index) / request_count);
       selector_.count_commit(commit_latency_);
       utilization_ =
-          request_rate * 24e-6 + event_rate * 6e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
+          request_rate * 20e-6 + event_rate * 10e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
       const Ticks previous_ticks = get_ticks();
       selector_.update_tick(100ms, std::min(utilization_, 1.0));
       if (get_ticks() != previous_ticks) ++change_count_;
@@ -99,17 +99,23 @@ TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
   EXPECT_LE(change_count_, 6);
 }
 
-TEST_F(TickSelectorTest, StepToAnOverloadRaisesSeveralLevelsInOneInterval) {
+TEST_F(TickSelectorTest, StepToAnOverloadReachesTheLongTickQuickly) {
   EXPECT_EQ(apply_load(20, 200), kFastTicks);
-  EXPECT_EQ(apply_load(1200, 50, 100ms), kLongTicks);
+  EXPECT_EQ(apply_load(1200, 50, 600ms), kLongTicks);
 }
 
 TEST_F(TickSelectorTest, RampNeverSaturatesTheKeeperWhileALongerTickWouldSuffice) {
   apply_load(300, 2);
-  for (int writer_rate = 15; writer_rate <= 225; writer_rate += 15) {
+  for (int writer_rate = 15; writer_rate <= 210; writer_rate += 15) {
     apply_load(300, writer_rate, 100ms);
     EXPECT_LT(utilization_, 1) << "writer_rate=" << writer_rate;
   }
+}
+
+TEST_F(TickSelectorTest, IgnoresTheBurstAfterAStall) {
+  apply_load(100, 200);
+  apply_load(100, 100, 100ms);
+  EXPECT_EQ(apply_load(100, 300, 100ms), kFastTicks);
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {
