@@ -17,8 +17,11 @@
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_objects.h"
+#include "merger/files/prefix_rollup.h"
 #include "merger/files/rollup.h"
+#include "merger/merger_options.h"
 #include "merger/packs/pack_plan.h"
+#include "merger/summary/statistics_encoder.h"
 #include "metadata/etcd/etcd_store.h"
 #include "metadata/records.h"
 #include "runtime/linux/linux_runtime.h"
@@ -51,6 +54,11 @@ class StoryHistoryWriter {
       while (write_manifests()) {
       }
     }
+    if (const Extent* pack = find_prefix_rollup_pack(record_, MergerOptions().collect_interval)) {
+      RollupEncoder rollup;
+      for (const Extent& extent : record_.extents) rollup.add_records(contents_.at(extent.file).records);
+      write_file(make_pack_key(*pack, kPrefixRollupSuffix), encode_prefix_rollup(rollup.get_records()));
+    }
     return record_;
   }
 
@@ -59,6 +67,7 @@ class StoryHistoryWriter {
   struct ExtentContent {
     std::string run_table;
     std::string records;  // They include the last event of each kind and run.
+    std::string statistics;
   };
 
   std::string make_records(int64_t pack_index) {
@@ -85,9 +94,10 @@ class StoryHistoryWriter {
     std::string run_table = *read_run_table({&segment, 1});
     const Extent source{.start = segment.index.start, .end = segment.index.end};
     const Extent extent =
-        write_files(encode_pack(story_, {&source, 1}, {std::move(segment)}, kPermanentGeneration, make_file_id()));
+        write_files(encode_pack(story_, {&source, 1}, {segment}, kPermanentGeneration, make_file_id()));
     STORYLOG_CHECK(append_extent(record_, extent));
-    contents_[extent.file] = {std::move(run_table), std::move(records)};
+    contents_[extent.file] = {std::move(run_table), std::move(records),
+                              write_statistics(extent, *encode_pack_statistics(extent, segment))};
   }
 
   // Returns whether any were due.
@@ -99,10 +109,12 @@ class StoryHistoryWriter {
       std::vector<std::string> tables;
       tables.reserve(manifest.extents.size());
       std::string records;
+      std::vector<std::string> statistics;
       for (const Extent& extent : manifest.extents) {
         const ExtentContent content = std::move(contents_.extract(extent.file).mapped());
         tables.push_back(content.run_table);
         records += content.records;
+        statistics.push_back(content.statistics);
       }
       manifest.run_table = *merge_run_tables(tables);
       const Extent extent = write_files(encode_manifest_pack(manifest, make_file_id()));
@@ -110,9 +122,16 @@ class StoryHistoryWriter {
       RollupEncoder rollup;
       rollup.add_records(records);
       write_file(make_pack_key(extent, kRollupSuffix), rollup.encode_object(extent));
-      contents_[extent.file] = {manifest.run_table, rollup.get_records()};
+      contents_[extent.file] = {
+          manifest.run_table, rollup.get_records(),
+          write_statistics(extent, *encode_manifest_statistics(extent, manifest.extents, statistics))};
     }
     return !plans.empty();
+  }
+
+  std::string write_statistics(const Extent& extent, std::string object) const {
+    if (has_stored_statistics(extent)) write_file(make_pack_key(extent, kStatisticsSuffix), object);
+    return object;
   }
 
   Extent write_files(const EncodedUpload& upload) const {

@@ -13,9 +13,35 @@
 
 namespace storylog {
 
+// The events that a replay has returned so far.
+struct SummaryDraft {
+  explicit SummaryDraft(const SummaryOptions& options) : aggregator(*create_summary_table(options)) {}
+
+  const SummaryTable& get_table() const { return aggregator.get_table(); }
+
+  Result<void> add_events(const std::vector<Event>& events) {
+    for (const Event& event : events) {
+      if (event.provisional) break;
+      aggregator.get_table().select_story(event.story);
+      if (is_partial_summary(event)) {
+        STORYLOG_COVER("read.partial_summary_added");
+        if (auto added = add_summary_table(aggregator.get_table(), event.payload); !added) return added;
+        continue;
+      }
+      rank = std::exchange(previous_timestamp, event.timestamp) == event.timestamp ? rank + 1 : 0;
+      aggregator.add_event({event.timestamp, event.operation_id, event.kind, event.run_id, event.payload}, rank);
+    }
+    return {};
+  }
+
+  EventAggregator aggregator;
+  Timestamp previous_timestamp;
+  uint32_t rank = 0;  // Of the previous event.
+};
+
 // All matching events of [start, end).
 struct CachedSummary {
-  std::shared_ptr<const EventAggregator> aggregator;
+  std::shared_ptr<const SummaryDraft> draft;
   Timestamp start;
   Timestamp end;
   uint64_t restore_count = 0;
@@ -26,6 +52,9 @@ namespace {
 constexpr size_t kMaxGroupCount = 1'000'000;
 constexpr size_t kMaxTableBytes = 256 * kMiB;
 constexpr size_t kMaxEventLoopGroupCount = 1000;
+// In bytes of payloads that take as long to aggregate.
+constexpr size_t kEventCost = 128;
+constexpr size_t kMaxEventLoopCost = 64 * kKiB;
 constexpr int kMaxPassCount = 5;
 
 struct CacheKey {
@@ -107,13 +136,21 @@ std::unique_ptr<RangeReader> SummaryReader::create_reader(std::optional<TimeBoun
   return reader;
 }
 
+void SummaryReader::cancel_pass() {
+  scope_.cancel_callbacks();
+  reader_.reset();
+  confirmation_reader_.reset();
+  is_job_running_ = false;
+  next_batch_.reset();
+}
+
 void SummaryReader::start_pass(TimeBound end) {
   if (++pass_count_ > kMaxPassCount)
     return finish_summary(
         make_error(ErrorCode::kUnavailable, "the summary has no stable verdict after {} replays", kMaxPassCount));
+  cancel_pass();
   cached_.reset();
-  confirmation_reader_.reset();
-  aggregator_ = std::make_shared<EventAggregator>(std::move(*create_summary_table(options_)));
+  draft_ = std::make_shared<SummaryDraft>(options_);
   reader_ = create_reader(options_.start, end, /*selects_events=*/true);
   read_events();
 }
@@ -142,34 +179,38 @@ void SummaryReader::confirm_cached_range() {
 
 void SummaryReader::read_events() {
   reader_->read_batch([this](Result<EventBatch> batch) {
-    if (!batch) return handle_error(batch.error());
-    if (const Result<void> added = add_events(batch->events); !added) return finish_summary(added.error());
-    if (!batch->verdict) return read_events();
-    if (!cached_) return finish_pass(std::move(*batch->verdict));
-    suffix_verdict_ = std::move(batch->verdict);
-    finish_cached_pass();
+    if (!is_job_running_) return add_batch(std::move(batch));
+    next_batch_ = std::move(batch);
   });
 }
 
-Result<void> SummaryReader::add_events(const std::vector<Event>& events) {
-  if (events.empty()) return {};
-  if (!aggregator_) aggregator_ = std::make_shared<EventAggregator>(*cached_->aggregator);
-  for (const Event& event : events) {
-    if (event.provisional) break;
-    aggregator_->get_table().select_story(event.story);
-    if (is_partial_summary(event)) {
-      STORYLOG_COVER("read.partial_summary_added");
-      if (auto added = add_summary_table(aggregator_->get_table(), event.payload); !added) return added;
-      continue;
-    }
-    rank_ = std::exchange(previous_timestamp_, event.timestamp) == event.timestamp ? rank_ + 1 : 0;
-    aggregator_->add_event({event.timestamp, event.operation_id, event.kind, event.run_id, event.payload}, rank_);
-  }
-  return charge_budget();
+void SummaryReader::add_batch(Result<EventBatch> batch) {
+  if (!batch) return handle_error(batch.error());
+  if (!batch->verdict) read_events();
+  if (batch->events.empty()) return finish_batch(batch->verdict, {});
+  if (!draft_) draft_ = std::make_shared<SummaryDraft>(*cached_->draft);
+  size_t cost = 0;
+  for (const Event& event : batch->events) cost += kEventCost + event.payload.size();
+  if (cost <= kMaxEventLoopCost) return finish_batch(batch->verdict, draft_->add_events(batch->events));
+  is_job_running_ = true;
+  const auto on_added = scope_.bind(std::bind_front(&SummaryReader::finish_batch, this, batch->verdict));
+  session_.get_compression_pool().compute_result(
+      [draft = draft_, batch = std::move(*batch)] { return draft->add_events(batch.events); }, on_added);
+}
+
+void SummaryReader::finish_batch(std::optional<Verdict> verdict, const Result<void>& added) {
+  is_job_running_ = false;
+  if (const Result<void> valid = added ? charge_budget() : added; !valid) return finish_summary(valid.error());
+  if (next_batch_) return add_batch(std::exchange(next_batch_, std::nullopt).value());
+  if (!verdict) return;
+  if (!cached_) return finish_pass(std::move(*verdict));
+  suffix_verdict_ = std::move(verdict);
+  finish_cached_pass();
 }
 
 Result<void> SummaryReader::charge_budget() {
-  const SummaryTable& table = aggregator_->get_table();
+  if (!draft_) return {};
+  const SummaryTable& table = draft_->get_table();
   const size_t size_bytes = table.estimate_memory_bytes();
   if (table.get_group_count() > kMaxGroupCount || size_bytes > kMaxTableBytes) {
     return make_error(
@@ -208,12 +249,11 @@ void SummaryReader::finish_cached_pass() {
 
 void SummaryReader::finish_pass(Verdict verdict) {
   if (incomplete_verdict_) verdict = join_verdicts(*incomplete_verdict_, verdict);
-  if (!aggregator_ || aggregator_->get_table().get_last_timestamp() < verdict.complete_through)
-    return build_rows(verdict);
+  if (!draft_ || draft_->get_table().get_last_timestamp() < verdict.complete_through) return build_rows(verdict);
   // One story's partial summary extends beyond the time through which another story is complete.
   STORYLOG_COVER("read.summary_repeated_below_complete_through");
   if (verdict.complete_through <= verdict.start) {
-    aggregator_ = std::make_shared<EventAggregator>(std::move(*create_summary_table(options_)));
+    draft_ = std::make_shared<SummaryDraft>(options_);
     return build_rows(verdict);
   }
   if (options_.start) options_.start = verdict.start;
@@ -222,13 +262,13 @@ void SummaryReader::finish_pass(Verdict verdict) {
 }
 
 void SummaryReader::build_rows(const Verdict& verdict) {
-  const std::shared_ptr<const EventAggregator> aggregator = aggregator_ ? aggregator_ : cached_->aggregator;
+  const std::shared_ptr<const SummaryDraft> draft = draft_ ? draft_ : cached_->draft;
   auto& cache = session_.get_read_state().summaries;
   if (!cache_key_.empty() && !has_omissions(verdict) && verdict.start < verdict.complete_through &&
       restore_count_ == session_.get_restore_count()) {
-    const CachedSummary entry{aggregator, verdict.start, verdict.complete_through, restore_count_};
+    const CachedSummary entry{draft, verdict.start, verdict.complete_through, restore_count_};
     cache.insert(cache_key_, std::make_shared<const CachedSummary>(entry),
-                 cache_key_.size() + aggregator->get_table().estimate_memory_bytes());
+                 cache_key_.size() + draft->get_table().estimate_memory_bytes());
   }
   std::optional<Timestamp> silent_since;
   if (options_.silent_since) {
@@ -236,19 +276,18 @@ void SummaryReader::build_rows(const Verdict& verdict) {
     silent_since = resolve_bound(*options_.silent_since,
                                  end != nullptr ? verdict.end - end->offset : session_.estimate_cluster_time());
   }
-  auto build_summary = [aggregator, options = options_, silent_since, verdict] {
-    Summary summary = build_summary_rows(aggregator->get_table(), options, silent_since);
+  auto build_summary = [draft, options = options_, silent_since, verdict] {
+    Summary summary = build_summary_rows(draft->get_table(), options, silent_since);
     summary.verdict = verdict;
     return summary;
   };
-  if (aggregator->get_table().get_group_count() <= kMaxEventLoopGroupCount) return finish_summary(build_summary());
+  if (draft->get_table().get_group_count() <= kMaxEventLoopGroupCount) return finish_summary(build_summary());
   session_.get_compression_pool().compute_result(std::move(build_summary),
                                                  scope_.bind(std::bind_front(&SummaryReader::finish_summary, this)));
 }
 
 void SummaryReader::finish_summary(Result<Summary> summary) {
-  reader_.reset();
-  confirmation_reader_.reset();
+  cancel_pass();
   std::exchange(callback_, nullptr)(std::move(summary));
 }
 

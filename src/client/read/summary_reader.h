@@ -10,7 +10,7 @@
 
 namespace storylog {
 
-class EventAggregator;
+struct SummaryDraft;
 struct CachedSummary;
 
 // Computes one summary from a replay, in which mergers replace events by partial summaries. The replay alone decides
@@ -28,12 +28,15 @@ class SummaryReader {
  private:
   void start_summary();
   std::unique_ptr<RangeReader> create_reader(std::optional<TimeBound> start, TimeBound end, bool selects_events) const;
+  void cancel_pass();
   // Discards the previous pass, and reads without the cache.
   void start_pass(TimeBound end);
   void start_cached_pass();
   void confirm_cached_range();
   void read_events();
-  Result<void> add_events(const std::vector<Event>& events);
+  // Requires that no job is running.
+  void add_batch(Result<EventBatch> batch);
+  void finish_batch(std::optional<Verdict> verdict, const Result<void>& added);
   Result<void> charge_budget();
   void handle_error(const Error& error);
   void finish_cached_pass();
@@ -48,17 +51,17 @@ class SummaryReader {
   const uint64_t restore_count_;
   std::string cache_key_;                        // Empty if the summary is not cached.
   std::shared_ptr<const CachedSummary> cached_;  // Set while the pass continues it.
-  std::shared_ptr<EventAggregator> aggregator_;  // Null while the pass has added nothing to `cached_`.
+  std::shared_ptr<SummaryDraft> draft_;          // Null while the pass has added nothing to `cached_`.
+  bool is_job_running_ = false;                  // A worker thread then owns `draft_`, while the next batch is read.
+  std::optional<Result<EventBatch>> next_batch_;
   std::unique_ptr<RangeReader> reader_;
   std::unique_ptr<RangeReader> confirmation_reader_;  // Null once it has confirmed the cached range.
   std::optional<Verdict> suffix_verdict_;             // Of the range after the cached one.
   std::optional<Verdict> incomplete_verdict_;         // Of the first pass, if a later one ends at its complete_through.
-  Timestamp previous_timestamp_;
-  uint32_t rank_ = 0;  // Of the previous event.
   int pass_count_ = 0;
   bool can_restart_after_expiry_;
   size_t charged_bytes_ = 0;
-  CallbackScope scope_;
+  CallbackScope scope_;  // Of the current pass.
 };
 
 }  // namespace storylog

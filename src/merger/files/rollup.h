@@ -21,6 +21,7 @@ class RollupEncoder {
   void add_records(std::string_view records);
   // Returns the collected event records in story order.
   std::string get_records() const;
+  size_t get_record_bytes() const { return record_bytes_; }
   // Returns whether the rollup will be omitted whatever follows.
   bool is_oversized() const;
   // Returns only a header if the events are too large to be worth a copy, or if there are none.

@@ -83,7 +83,20 @@ void ScanPool::plan_call(CallIterator call) {
     return queue_scan(call);
   }
   const CatalogRecordPointer record = tiers_.catalog.find_newest_record(call->request.story);
+  const Extent* pack = record ? prefix_rollups_.find_pack(call->request, *record) : nullptr;
+  if (pack != nullptr && !std::exchange(call->has_tried_prefix_rollup, true))
+    return queue_prefix_rollup(call, record, *pack);
   queue_plan(call, record && ScanPlanner::needs_archive(call->request, *record));
+}
+
+void ScanPool::queue_prefix_rollup(CallIterator call, const CatalogRecordPointer& record, const Extent& pack) {
+  const auto on_page = [this, call](Result<TierPage> page) {
+    call->ticket->queue->release_slot(*call->ticket, page.has_value());
+    page ? finish_call(call, std::move(page)) : plan_call(call);
+  };
+  archive_plans_.request_slot(call->ticket, [=, this](const Result<void>& slot) {
+    slot ? prefix_rollups_.read_page(call->request, record, pack, on_page) : finish_call(call, slot.error());
+  });
 }
 
 void ScanPool::queue_summary(CallIterator call) {

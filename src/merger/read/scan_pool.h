@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "merger/read/fair_queue.h"
+#include "merger/read/prefix_rollup_reader.h"
 #include "merger/read/tier_scan.h"
 #include "merger/summary/summarizer.h"
 
@@ -24,6 +25,7 @@ class ScanPool {
   // Returns whether the read is slow only because of other reads, or of the archive's latency.
   bool is_making_progress(const ReadTicket& ticket) const;
   RollupLocator& get_rollups() { return rollups_; }
+  PrefixRollupReader& get_prefix_rollups() { return prefix_rollups_; }
   StatisticsReader& get_statistics() { return summarizer_.get_statistics(); }
 
  private:
@@ -34,6 +36,7 @@ class ScanPool {
     ScanPlanPointer plan;
     std::unique_ptr<TierScan> scan;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
+    bool has_tried_prefix_rollup = false;
     bool has_seen_data_loss = false;
     bool has_refreshed_record = false;
     int attempt_count = 0;
@@ -45,6 +48,7 @@ class ScanPool {
   };
 
   void plan_call(CallIterator call);
+  void queue_prefix_rollup(CallIterator call, const CatalogRecordPointer& record, const Extent& pack);
   void queue_summary(CallIterator call);
   // Answers a request for a summary with events, or with the error that a replay would get.
   void replace_summary_by_scan(CallIterator call);
@@ -62,6 +66,7 @@ class ScanPool {
   Tiers& tiers_;
   SegmentCache segments_;
   RollupLocator rollups_{tiers_};
+  PrefixRollupReader prefix_rollups_{tiers_};
   ScanPlanner planner_{tiers_, segments_, rollups_};
   Summarizer summarizer_{tiers_, segments_};
   FairQueue merged_summaries_;

@@ -5,6 +5,7 @@
 #include "client/read/shared_read_state.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
+#include "merger/files/prefix_rollup.h"
 #include "schema/protocol/admin_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -237,6 +238,64 @@ TEST_F(RollupTest, NoRollupOutlivesItsExpiredEvents) {
   simulator_.run_for(6s);
   ASSERT_EQ(get_catalog_record().extents.front().start, Timestamp());
   EXPECT_THAT(list_rollup_keys(), testing::ElementsAre(keys.back()));
+}
+
+// Each pack spans over ten collect intervals.
+class PrefixRollupTest : public RollupTest {
+ protected:
+  void SetUp() override {
+    options_.collect_interval = 200ms;
+    options_.scrub_interval = 3650 * 24h;
+    start_cluster();
+    archive_rounds(12, 60, 1000);
+  }
+
+  std::vector<std::string> list_prefix_keys() const {
+    std::vector<std::string> keys;
+    for (const auto& [key, bytes] : objects_) {
+      if (key.ends_with(kPrefixRollupSuffix)) keys.push_back(key);
+    }
+    return keys;
+  }
+};
+
+TEST_F(PrefixRollupTest, LatestReadsOnlyTheObjectBesideTheLastPack) {
+  ASSERT_THAT(list_prefix_keys(),
+              testing::ElementsAre(make_pack_key(get_catalog_record().extents.back(), kPrefixRollupSuffix)));
+  restart_mergers();
+  EXPECT_LE(replay_latest_events(), 4);
+  append_round(20, 100);
+  expect_exact_selections();
+  for (const ReplayOptions& options : {ReplayOptions{.start = draw_event().first, .page_bytes = 3000, .latest = true},
+                                       ReplayOptions{.filter = {{"result"}, {"long", "run-1-3"}}, .latest = true}})
+    EXPECT_EQ(run_replay(options).operation_ids, list_expected_ids(options));
+}
+
+TEST_F(PrefixRollupTest, ALostOrDamagedOneChangesNoAnswerAndIsWrittenAgain) {
+  const std::string key = list_prefix_keys().at(0);
+  const std::string original = objects_.at(key);
+  const std::vector<std::function<void(std::string&)>> damages = {
+      [&](std::string& /*bytes*/) { objects_.erase(key); }, [](std::string& bytes) { bytes.resize(5); },
+      [](std::string& bytes) { bytes.pop_back(); }, [](std::string& bytes) { bytes.front() ^= 1; },
+      [](std::string& bytes) { bytes.back() ^= 1; }};
+  for (const auto& damage : damages) {
+    restart_mergers();
+    damage(objects_.at(key));
+    replay_latest_events();
+    simulator_.run_for(3s);
+    ASSERT_TRUE(objects_.contains(key) && objects_.at(key) == original) << &damage - damages.data();
+  }
+}
+
+TEST_F(PrefixRollupTest, NoneOutlivesItsExpiredEvents) {
+  const Timestamp cutoff = std::next(events_.begin(), 120)->first;
+  ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+    session_->call_coordinator(SetRetentionRequest{kStoryPath, simulator_.get_time() - cutoff}, 10s, callback);
+  }));
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().expired_through > Timestamp(); }, 1min));
+  simulator_.run_for(1s);
+  ASSERT_FALSE(get_catalog_record().extents.empty());
+  EXPECT_THAT(list_prefix_keys(), testing::IsEmpty());
 }
 
 TEST_F(Query, SelectsExactlyInJoinedPacks) {
