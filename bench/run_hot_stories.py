@@ -136,6 +136,10 @@ def main() -> int:
         initial_epoch_count = count_epochs(pids)
         exit_status, records = run_bench(scenario, overrides)
         print_records(records)
+        if "--replayers" in scenario.bench_options:
+            print("repeated_replays:", records[-1].get("repeated_replay_count", 0))
+            story = run_storylog("story", "describe", HOT_STORY)
+            print("hot_story:", *(f"{key}={story[key]}" for key in ("complete_through", "archived_through")))
         print("new_epochs:", count_epochs(pids) - initial_epoch_count)
         if "--hot-rate" in scenario.bench_options:
             print("hot_shards:", run_storylog("story", "describe", HOT_STORY)["shard_count"])
