@@ -149,10 +149,13 @@ Someone other than its author read each of the first three changes.
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |
 | `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Not reviewed. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
+| `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Not reviewed. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
 | `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Not reviewed. It also requires that another story stays live |
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Not reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Not reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
+| `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Not reviewed. The pages of a large listing now time out after 20 s, and the test needs one timeout |
+| The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
 | `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Not reviewed, and looser. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
 | `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Not reviewed. Stricter: the abandoned events no longer return |
 | `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Not reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |

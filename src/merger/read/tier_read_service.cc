@@ -1,7 +1,7 @@
 #include "merger/read/tier_read_service.h"
 
 #include "merger/catalog/catalog_edits.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 namespace {
@@ -18,6 +18,11 @@ Result<void> validate_request(const ReadTierRequest& request) {
   }
   if (request.requests_blocks && (!is_empty_filter(request.filter) || request.selection.mode != SelectionMode::kAll)) {
     return Error{ErrorCode::kInvalidArgument, "requests_blocks requires an empty filter and no selection"};
+  }
+  if (request.summary) {
+    if (request.requests_blocks || request.selection.mode != SelectionMode::kAll)
+      return Error{ErrorCode::kInvalidArgument, "summary excludes requests_blocks and a selection"};
+    if (auto valid = validate_summary_query(*request.summary); !valid) return valid;
   }
   if (auto valid = validate_selection(request.selection); !valid) return valid;
   return validate_filter(request.filter);

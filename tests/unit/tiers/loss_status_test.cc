@@ -1,6 +1,6 @@
 // The status after an operator has accepted the loss of segment files.
 #include "recovery/archive_verification.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {

@@ -3,7 +3,7 @@
 #include "merger/catalog/segment_locator.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_objects.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "storage/segment/segment_reader.h"
 #include "unit/tiers/archive_cluster.h"
 

@@ -7,7 +7,7 @@
 #include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
 #include "recovery/archive_verification.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
