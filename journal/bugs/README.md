@@ -6,12 +6,8 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
-- [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacks a pack that the location has lost
-- [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups wait for a rebuild of the id index
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator did not learn of a retired story from its peers
-- [keeper-relays-unconfirmed-reply](keeper-relays-unconfirmed-reply.md): A keeper relayed the reply of a coordinator that was cut off
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
@@ -149,6 +145,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [backup-mixes-two-clusters](backup-mixes-two-clusters.md): A backup that held two clusters passed `archive verify`
 - [backup-of-several-buckets](backup-of-several-buckets.md): The runbook's backup did not verify for an archive with several buckets
 - [backup-procedure](backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
+- [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacked a pack that the location had lost
 - [backup-revives-abandoned-deletion](backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [chronicle-omits-unknown-range](chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [coordinator-misses-recovery](coordinator-misses-recovery.md): A coordinator that missed a recovery kept running, and accepted revoked tokens
@@ -218,7 +215,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [id-read-omits-lost-range](id-read-omits-lost-range.md): A read by id omitted a lost range that a holder had indexed as empty
 - [long-window-after-loss](long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
 - [lost-manifest](lost-manifest.md): A lost manifest blocked its story for good
-- [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` does not give up a lost archive object whose summary exists
+- [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` did not give up a lost archive object whose summary existed
 - [lost-tombstone-of-retired-story](lost-tombstone-of-retired-story.md): A lost tombstone of a retired story failed every later read of its chronicle
 - [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
@@ -263,6 +260,7 @@ Each call site chose its own fallback peer.
 - [host-name-not-hedged](host-name-not-hedged.md): A paused coordinator behind one host name delayed each new client by 2 to 7 s
 - [isolated-etcd-member-behind-host-name](isolated-etcd-member-behind-host-name.md): With one host name for all etcd members, nodes stayed with an isolated member
 - [keeper-cannot-reach-own-address](keeper-cannot-reach-own-address.md): Keepers that could not connect to their own addresses started no partition
+- [keeper-relays-unconfirmed-reply](keeper-relays-unconfirmed-reply.md): A keeper relayed the reply of a coordinator that was cut off
 - [last-attempt-hides-cause](last-attempt-hides-cause.md): An unanswered last attempt hid the cause of a failed call
 - [leader-without-incoming-connections](leader-without-incoming-connections.md): A leader whose port dropped all incoming packets was never replaced
 - [long-replay-without-coordinators](long-replay-without-coordinators.md): Without coordinators, a long replay is about 10 times slower
@@ -270,6 +268,7 @@ Each call site chose its own fallback peer.
 - [no-failover-behind-nat](no-failover-behind-nat.md): Behind a NAT without hairpinning, a dead leader was not replaced
 - [one-bad-certificate](one-bad-certificate.md): One endpoint's bad certificate failed some connects
 - [paused-coordinator-blocks-host-name](paused-coordinator-blocks-host-name.md): One paused coordinator blocked new clients whose endpoint was one name for all coordinators
+- [peers-do-not-list-retired-stories](peers-do-not-list-retired-stories.md): A coordinator did not learn of a retired story from its peers
 - [reused-address-keeps-node-live](reused-address-keeps-node-live.md): A dead node counted as live if another one had its address
 - [revocation-announcement](revocation-announcement.md): A node without etcd kept a revoked token
 - [short-writers-keep-removed-shard](short-writers-keep-removed-shard.md): Writers with a timeout below 1 s never replaced a removed shard in the client's cache
@@ -309,6 +308,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [equal-timestamps](equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [full-archive-prevents-repair](full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
+- [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
