@@ -340,6 +340,11 @@ paths:
     get: {operationId: getPageScript, summary: The status page's script, security: [], responses: *text_responses}
   /status.css:
     get: {operationId: getPageStyle, summary: The status page's style, security: [], responses: *text_responses}
+  /ui:
+    get: {operationId: getRunPage, summary: The page of runs and events, security: [], responses: *text_responses}
+  /ui/{file}:
+    parameters: [{name: file, in: path, required: true, schema: {type: string}}]
+    get: {operationId: getRunPageFile, summary: A script or style of that page, security: [], responses: *text_responses}
 
 components:
   securitySchemes:

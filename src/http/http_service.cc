@@ -23,7 +23,7 @@ std::vector<http::Route> list_routes(Runtime& runtime, RpcClient& node_client, h
   if (node.role != NodeRole::kCoordinator) return routes;
   for (const auto& group :
        {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
-        http::list_admin_routes(), http::list_dashboard_routes(), http::list_otlp_routes(runtime)}) {
+        http::list_admin_routes(), http::list_page_routes(), http::list_otlp_routes(runtime)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;

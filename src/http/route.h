@@ -19,7 +19,7 @@ struct Call {
   const Request& request;
   ServerConnection& connection;
   ResponseWriter& response;
-  std::string source;  // "CHRONICLE/STORY" or "CHRONICLE" from the path, with valid names, or empty.
+  std::string source;  // "CHRONICLE/STORY", "CHRONICLE" or "FILE" from the path, with valid names, or empty.
   Query query;
   std::shared_ptr<TokenSession> client;  // Null for a public route.
   CallbackScope scope;
@@ -32,7 +32,7 @@ using RouteResult = Result<std::unique_ptr<RequestHandler>>;
 
 struct Route {
   std::string_view method;
-  std::string_view path;                     // May contain the segments {chronicle} and {story}.
+  std::string_view path;                     // May contain the segments {chronicle} and {story}, or {file}.
   std::vector<std::string_view> parameters;  // Any other query parameter is refused.
   std::function<RouteResult(Call&)> handle_call;
   bool is_public = false;  // It reveals no data, so it needs no token, and other sites may link to it.

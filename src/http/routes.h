@@ -18,6 +18,6 @@ std::vector<Route> list_otlp_routes(Runtime& runtime);
 std::vector<Route> list_claim_routes();
 std::vector<Route> list_read_routes(ReadThread& read_thread);
 std::vector<Route> list_admin_routes();
-std::vector<Route> list_dashboard_routes();
+std::vector<Route> list_page_routes();
 
 }  // namespace storylog::http

@@ -9,6 +9,7 @@ namespace storylog::http {
 enum class Status {
   kOk = 200,
   kMultiStatus = 207,
+  kPermanentRedirect = 308,
   kBadRequest = 400,
   kUnauthorized = 401,
   kForbidden = 403,

@@ -1,0 +1,57 @@
+// The page's requests, all of which are GETs.
+
+// The status page uses the same key.
+const TOKEN_KEY = "token";
+
+export const hasToken = () => sessionStorage.getItem(TOKEN_KEY) !== null;
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
+
+export class ApiError extends Error {
+  constructor({ error, message }) {
+    super(`${error}: ${message}`);
+    this.needsToken = error === "UNAUTHENTICATED" || error === "PERMISSION_DENIED";
+  }
+}
+
+/** An array repeats its parameter, and null or undefined omits it. */
+export function encodeParameters(parameters) {
+  const pairs = Object.entries(parameters).flatMap(([name, value]) => [value ?? []].flat().map((item) => [name, item]));
+  return new URLSearchParams(pairs).toString();
+}
+
+function encodeName(name) {
+  // A browser resolves these segments even if they are percent-encoded, and would read another source.
+  if (name === "." || name === "..") throw new Error(`A browser cannot request the name "${name}".`);
+  return encodeURIComponent(name);
+}
+
+/** `story` is null for the whole chronicle. */
+export function makeSourcePath({ chronicle, story }) {
+  return `chronicles/${encodeName(chronicle)}${story === null ? "" : `/stories/${encodeName(story)}`}`;
+}
+
+async function fetchText(path, parameters, signal) {
+  const headers = hasToken() ? { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` } : {};
+  const response = await fetch(`v1/${path}?${encodeParameters(parameters)}`, { headers, signal });
+  const text = await response.text();
+  signal.throwIfAborted();
+  if (response.ok) return text;
+  const isOwnError = response.headers.get("Content-Type") === "application/json";
+  throw new ApiError(isOwnError ? JSON.parse(text) : { error: response.status, message: response.statusText });
+}
+
+export async function fetchObject(path, parameters, signal) {
+  return JSON.parse(await fetchText(path, parameters, signal));
+}
+
+/** Returns the events or rows of a replay or a summary, and its verdict, which lists any gaps. */
+export async function fetchRange(source, resource, parameters, signal) {
+  const allParameters = { wait: "1s", skip_expired: true, skip_lost: true, ...parameters };
+  const text = await fetchText(`${makeSourcePath(source)}/${resource}`, allParameters, signal);
+  const items = text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  const verdict = items.pop();
+  if (verdict?.error) throw new ApiError(verdict);
+  if (!verdict?.verdict) throw new Error("The response ended before its verdict.");
+  return { items, verdict };
+}

@@ -1,0 +1,18 @@
+// The API's timestamps are RFC 3339 in UTC with nine fractional digits, so they sort as strings.
+
+const COUNT_FORMAT = new Intl.NumberFormat("en");
+
+export const formatCount = (count) => COUNT_FORMAT.format(count);
+export const formatTime = (timestamp, size = 23) => timestamp.slice(0, size).replace("T", " ");
+
+export function formatNumber(number) {
+  if (Number.isSafeInteger(number)) return String(number);
+  const magnitude = Math.abs(number);
+  return magnitude < 1e-3 || magnitude >= 1e6 ? number.toExponential(3) : String(Number(number.toPrecision(6)));
+}
+
+export function convertToNanoseconds(timestamp) {
+  return BigInt(Date.parse(`${timestamp.slice(0, 19)}Z`)) * 1_000_000n + BigInt(timestamp.slice(20, 29));
+}
+
+export const convertToMilliseconds = (timestamp) => Number(convertToNanoseconds(timestamp) / 1000n) / 1000;
