@@ -3,7 +3,7 @@ BUILD_DIRECTORY := build/release
 TOOLS_DIRECTORY := $(CURDIR)/build/tools
 TOOL_PACKAGES := python=3.11 ruff=0.16 mypy=2.3 minio-server
 TOOL_PACKAGES += mcp=1 pandas pyarrow python-duckdb tqdm pytest pytest-timeout types-setuptools types-tqdm
-PYTHON_TEST_PACKAGES := bindfs chromium curl lintian
+PYTHON_TEST_PACKAGES := bindfs chromium chromium-driver curl lintian python3-selenium
 SANITIZER_PACKAGES := clang libclang-rt-dev lld llvm
 PEER_TOOLS_DIRECTORY := $(CURDIR)/build/peer-tools
 # `make package` builds a wheel for each of these.
@@ -27,6 +27,7 @@ COMMIT_SEED ?= $(shell echo $$((0x$$(git rev-parse HEAD | cut -c1-10))))
 NEW_SIMULATION_COUNT ?= 200
 
 CXX_FILES = $(shell git ls-files '*.h' '*.cc')
+PAGE_FILES = $(shell git ls-files '*.js' '*.cjs' '*.css' '*.html')
 TYPED_PYTHON_FILES = $(shell git ls-files '*.py' '*.pyi' ':!tests') bench/run scripts/run-clang-tidy
 
 CMAKE_OPTIONS := -S . -G Ninja --log-level=WARNING -DCMAKE_CXX_COMPILER_LAUNCHER=ccache
@@ -36,6 +37,9 @@ PYTEST = $(PYTHON) -m pytest --numprocesses=$(PYTEST_JOBS) --dist=loadgroup
 # Instrumented servers need several times the CPU.
 SANITIZED_PYTEST = $(PYTEST) --numprocesses=$$((($(JOBS) + 3) / 4))
 CREATE_ENVIRONMENT := micromamba create --quiet --yes --channel conda-forge --prefix
+NODE_DIRECTORY := $(CURDIR)/build/node
+RUN_NODE := PATH="$(NODE_DIRECTORY)/bin:$$PATH" NODE_PATH="$(NODE_DIRECTORY)/lib/node_modules"
+PRETTIER := $(RUN_NODE) prettier --print-width=120 --log-level=warn
 SANITIZED_PYTHON_TESTS := tests/integration/test_all_tiers_under_load.py
 # The clock test preloads libfaketime, which deadlocks in a sanitizer's allocator.
 SOAK_PYTHON_TESTS := $(SANITIZED_PYTHON_TESTS) $(patsubst %,tests/integration/test_%.py,*_command* published_ids tiers) \
@@ -149,14 +153,17 @@ lint: configure tools
 	"$(TOOLS_DIRECTORY)/bin/ruff" format --check
 	"$(TOOLS_DIRECTORY)/bin/ruff" check
 	"$(TOOLS_DIRECTORY)/bin/mypy" --scripts-are-modules $(TYPED_PYTHON_FILES)
+	$(PRETTIER) --check $(PAGE_FILES)
+	$(RUN_NODE) eslint $(filter %.js,$(PAGE_FILES))
 	scripts/run-clang-tidy --jobs $(JOBS) $(BUILD_DIRECTORY)
 
 format: tools
 	@clang-format -i $(CXX_FILES)
 	"$(TOOLS_DIRECTORY)/bin/ruff" check --select=I --fix
 	"$(TOOLS_DIRECTORY)/bin/ruff" format
+	$(PRETTIER) --write $(PAGE_FILES)
 
-tools: build/tools/bin/ruff build/etcd/conda-forge/bin/etcd build/etcd/debian-13/bin/etcd log-tools
+tools: build/tools/bin/ruff build/node/bin/eslint build/etcd/conda-forge/bin/etcd build/etcd/debian-13/bin/etcd log-tools
 	@scripts/install-packages clang clang-format clang-tidy git
 
 # Package managers cannot run concurrently, so after this phase of .ci/run only test-extras installs anything.
@@ -166,6 +173,11 @@ ci-tools: tools peer-tools build/toolchain $(PACKAGE_INTERPRETERS)
 build/tools/bin/ruff:
 	@command -v micromamba >/dev/null || { echo "Install micromamba first: it provides ruff, mypy and MinIO." >&2; exit 1; }
 	$(CREATE_ENVIRONMENT) "$(TOOLS_DIRECTORY)" $(TOOL_PACKAGES)
+
+build/node/bin/eslint:
+	$(CREATE_ENVIRONMENT) "$(NODE_DIRECTORY)" nodejs=22
+	$(RUN_NODE) npm install --global --prefix "$(NODE_DIRECTORY)" --ignore-scripts --loglevel=error \
+	  eslint@10.16 @eslint/js@10.0 globals@16 prettier@3.8
 
 # The compiler of the packages, with the oldest glibc that they support. It must not put its own path into them.
 build/toolchain:

@@ -127,6 +127,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [process-exit](process-exit.md): Flushing writers at exit and on signals
 - [json-output](json-output.md): Replays as JSON on several threads
 - [http-api](http-api.md): Rights, statuses and speed of the HTTP API
+- [log-tools](log-tools.md): Plain JSON Lines and OTLP, and ids that tell a retry from an equal record
+- [web-page](web-page.md): The page of runs: its chart library, what it reads, and why the tail polls
 - [name-resolution](name-resolution.md): Several addresses, and a silent name server
 - [packages-and-payloads](packages-and-payloads.md): Portable packages, NaN and export columns
 

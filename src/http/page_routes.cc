@@ -12,8 +12,9 @@ std::string_view get_content_type(std::string_view path) {
 RouteResult send_file(std::string_view path, Call& call) {
   for (const auto& [file_path, content] : kPageFiles) {
     if (file_path != path) continue;
-    call.response.add_header("Content-Security-Policy",
-                             "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
+    call.response.add_header(
+        "Content-Security-Policy",
+        "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'");
     call.response.send_response(Status::kOk, get_content_type(path), std::string(content));
     return nullptr;
   }

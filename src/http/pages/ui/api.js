@@ -32,7 +32,9 @@ export function makeSourcePath({ chronicle, story }) {
 }
 
 async function fetchText(path, parameters, signal) {
-  const headers = hasToken() ? { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` } : {};
+  const headers = hasToken()
+    ? { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(TOKEN_KEY))}` }
+    : {};
   const response = await fetch(`v1/${path}?${encodeParameters(parameters)}`, { headers, signal });
   const text = await response.text();
   signal.throwIfAborted();
@@ -49,7 +51,10 @@ export async function fetchObject(path, parameters, signal) {
 export async function fetchRange(source, resource, parameters, signal) {
   const allParameters = { wait: "1s", skip_expired: true, skip_lost: true, ...parameters };
   const text = await fetchText(`${makeSourcePath(source)}/${resource}`, allParameters, signal);
-  const items = text.split("\n").filter(Boolean).map((line) => JSON.parse(line));
+  const items = text
+    .split("\n")
+    .filter(Boolean)
+    .map((line) => JSON.parse(line));
   const verdict = items.pop();
   if (verdict?.error) throw new ApiError(verdict);
   if (!verdict?.verdict) throw new Error("The response ended before its verdict.");

@@ -5,12 +5,34 @@ import { convertToMilliseconds, formatNumber, formatTime } from "./format.js";
 import { makeChangedUrl } from "./location.js";
 import { fetchSeries } from "./run_series.js";
 
-const COLORS = ["#3b7ddd", "#e8801a", "#2ca05a", "#d9453d", "#9467bd", "#17a8bd", "#e06cb4", "#a5a522", "#8c564b", "#888888"];
+const COLORS = [
+  "#3b7ddd",
+  "#e8801a",
+  "#2ca05a",
+  "#d9453d",
+  "#9467bd",
+  "#17a8bd",
+  "#e06cb4",
+  "#a5a522",
+  "#8c564b",
+  "#888888",
+];
 export const MAX_COMPARED_COUNT = COLORS.length;
 const MARK_COLOR = "#2ca05a";
 const TEXT_COLOR = "#888";
 const FIELD_AXIS_PREFIX = "field.";
-const TIME_STEPS_MS = [1, 2, 5, 10, 20, 50, 100, 200, 500, ...[1, 2, 5, 15, 30, 60, 120, 300, 900, 1800, 3600, 7200, 21600, 43200, 86400].map((seconds) => seconds * 1000)];
+const TIME_STEPS_MS = [
+  1,
+  2,
+  5,
+  10,
+  20,
+  50,
+  100,
+  200,
+  500,
+  ...[1, 2, 5, 15, 30, 60, 120, 300, 900, 1800, 3600, 7200, 21600, 43200, 86400].map((seconds) => seconds * 1000),
+];
 const TIME_TICK_COUNT = 4;
 
 export function createSwatch(index) {
@@ -29,7 +51,8 @@ function listPoints(samples, path, axis) {
     if (axis === "") x = sample.timeMs;
     else if (axis === "elapsed") x = (sample.occurredAtMs - samples[0].occurredAtMs) / 1000;
     else x = sample.numbers.get(axis.slice(FIELD_AXIS_PREFIX.length)) ?? x;
-    if (x !== undefined && sample.numbers.has(path)) points.push({ x, y: sample.numbers.get(path), isProvisional: sample.isProvisional });
+    if (x !== undefined && sample.numbers.has(path))
+      points.push({ x, y: sample.numbers.get(path), isProvisional: sample.isProvisional });
   }
   return points;
 }
@@ -43,7 +66,9 @@ function makeDataset(run, index, points) {
     backgroundColor: COLORS[index],
     borderWidth: 1.5,
     pointRadius: points.length <= 30 ? 2 : 0,
-    segment: hasProvisionalPoints ? { borderDash: ({ p1DataIndex }) => (points[p1DataIndex].isProvisional ? [3, 3] : undefined) } : undefined,
+    segment: hasProvisionalPoints
+      ? { borderDash: ({ p1DataIndex }) => (points[p1DataIndex].isProvisional ? [3, 3] : undefined) }
+      : undefined,
   };
 }
 
@@ -63,7 +88,12 @@ function makeTimeScale(datasets, completeThroughMs) {
     for (let value = Math.ceil(min / stepMs) * stepMs; value <= max; value += stepMs) scale.ticks.push({ value });
   };
   const textRange = stepMs < 1000 ? [11, 23] : stepMs < 3600_000 ? [11, 19] : stepMs < dayMs ? [5, 16] : [0, 10];
-  return { min, max, afterBuildTicks, ticks: { maxRotation: 0, callback: (timeMs) => formatMilliseconds(timeMs).slice(...textRange) } };
+  return {
+    min,
+    max,
+    afterBuildTicks,
+    ticks: { maxRotation: 0, callback: (timeMs) => formatMilliseconds(timeMs).slice(...textRange) },
+  };
 }
 
 /** Draws a line at complete_through and shades what follows it. Off the axis, only the text remains. */
@@ -79,8 +109,17 @@ const COMPLETE_THROUGH_PLUGIN = {
       context.fillRect(x - 1, area.top - 4, 2, area.height + 4);
     }
     const text = `complete through ${formatMilliseconds(timeMs).slice(5, 19)}${isTimeAxis && x > area.right ? " →" : ""}`;
-    Object.assign(context, { fillStyle: MARK_COLOR, font: "11px system-ui, sans-serif", textAlign: "right", textBaseline: "bottom" });
-    context.fillText(text, Math.min(area.right, Math.max(x, area.left + context.measureText(text).width)), area.top - 5);
+    Object.assign(context, {
+      fillStyle: MARK_COLOR,
+      font: "11px system-ui, sans-serif",
+      textAlign: "right",
+      textBaseline: "bottom",
+    });
+    context.fillText(
+      text,
+      Math.min(area.right, Math.max(x, area.left + context.measureText(text).width)),
+      area.top - 5,
+    );
     context.restore();
   },
 };
@@ -90,7 +129,10 @@ function createChart(canvas, datasets, axis, completeThroughMs) {
   const style = { type: "linear", grid: { color: "#8882" } };
   const formatX = isTimeAxis ? formatMilliseconds : formatNumber;
   const valueScale = { ...style, ticks: { maxTicksLimit: 6, maxRotation: 0, callback: formatNumber } };
-  const callbacks = { title: ([item]) => formatX(item.raw.x), label: (item) => `${item.dataset.label}: ${formatNumber(item.raw.y)}` };
+  const callbacks = {
+    title: ([item]) => formatX(item.raw.x),
+    label: (item) => `${item.dataset.label}: ${formatNumber(item.raw.y)}`,
+  };
   return new Chart(canvas, {
     type: "line",
     data: { datasets },
@@ -100,8 +142,15 @@ function createChart(canvas, datasets, axis, completeThroughMs) {
       maintainAspectRatio: false,
       layout: { padding: { top: 20 } },
       interaction: { mode: "nearest", intersect: false },
-      scales: { x: isTimeAxis ? { ...style, ...makeTimeScale(datasets, completeThroughMs) } : valueScale, y: valueScale },
-      plugins: { legend: { display: false }, tooltip: { callbacks }, completeThrough: { timeMs: completeThroughMs, isTimeAxis } },
+      scales: {
+        x: isTimeAxis ? { ...style, ...makeTimeScale(datasets, completeThroughMs) } : valueScale,
+        y: valueScale,
+      },
+      plugins: {
+        legend: { display: false },
+        tooltip: { callbacks },
+        completeThrough: { timeMs: completeThroughMs, isTimeAxis },
+      },
     },
   });
 }
@@ -137,7 +186,9 @@ export class RunCharts {
         if (selection !== this.#selection) return;
         this.#destroyCharts();
         this.root.ariaBusy = "false";
-        this.root.replaceChildren(createElement("p", { className: "error" }, `Cannot load the charts. ${error.message}`));
+        this.root.replaceChildren(
+          createElement("p", { className: "error" }, `Cannot load the charts. ${error.message}`),
+        );
       });
   }
 
@@ -159,13 +210,23 @@ export class RunCharts {
     this.#view.signal.throwIfAborted();
     this.#destroyCharts();
     const fields = this.#query.field;
-    const axes = [["", "Time (UTC)"], ["elapsed", "Seconds since the run's start"], ...fields.map((path) => [FIELD_AXIS_PREFIX + path, path])];
+    const axes = [
+      ["", "Time (UTC)"],
+      ["elapsed", "Seconds since the run's start"],
+      ...fields.map((path) => [FIELD_AXIS_PREFIX + path, path]),
+    ];
     const createEntry = (run, index) =>
       createElement("span", {}, createSwatch(index), run.label, series[index].hasMeans ? createNote(" (means)") : null);
-    const selectionNote = isSelected ? createLink(makeChangedUrl({ compare: null }), "Compare the first rows") : createNote("These are the table's first rows. Select others there.");
+    const selectionNote = isSelected
+      ? createLink(makeChangedUrl({ compare: null }), "Compare the first rows")
+      : createNote("These are the table's first rows. Select others there.");
     const grid = createElement("div", { className: "charts" });
     this.root.replaceChildren(
-      createControls(createSelect("X axis", "x", axes, axis), createElement("div", { className: "legend" }, ...runs.map(createEntry)), runs.length || isSelected ? selectionNote : null),
+      createControls(
+        createSelect("X axis", "x", axes, axis),
+        createElement("div", { className: "legend" }, ...runs.map(createEntry)),
+        runs.length || isSelected ? selectionNote : null,
+      ),
       grid,
     );
     this.root.ariaBusy = "false";
@@ -175,10 +236,17 @@ export class RunCharts {
     const paths = fields.filter((path) => FIELD_AXIS_PREFIX + path !== axis);
     const canvases = paths.map((path) => createElement("canvas", { role: "img", ariaLabel: `Chart of ${path}` }));
     const createFigure = (path, index) =>
-      createElement("figure", {}, createElement("figcaption", { title: path }, path), createElement("div", {}, canvases[index]));
+      createElement(
+        "figure",
+        {},
+        createElement("figcaption", { title: path }, path),
+        createElement("div", {}, canvases[index]),
+      );
     grid.append(...paths.map(createFigure));
     this.#charts = paths.map((path, index) => {
-      const datasets = runs.map((run, runIndex) => makeDataset(run, runIndex, listPoints(series[runIndex].samples, path, axis)));
+      const datasets = runs.map((run, runIndex) =>
+        makeDataset(run, runIndex, listPoints(series[runIndex].samples, path, axis)),
+      );
       return createChart(canvases[index], datasets, axis, completeThroughMs);
     });
   }

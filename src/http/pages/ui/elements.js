@@ -21,7 +21,9 @@ export function createSelect(label, name, options, selectedValue) {
   const select = createElement(
     "select",
     { name, onchange: () => changeState({ [name]: select.value || null, page: null }) },
-    ...[...options, ...(isListed ? [] : [[selectedValue, selectedValue]])].map(([value, title]) => new Option(title, value)),
+    ...[...options, ...(isListed ? [] : [[selectedValue, selectedValue]])].map(
+      ([value, title]) => new Option(title, value),
+    ),
   );
   select.value = selectedValue;
   return createElement("label", {}, `${label} `, select);
@@ -30,7 +32,8 @@ export function createSelect(label, name, options, selectedValue) {
 /** Sets the URL's parameter `name`: after each key with `isImmediate`, and otherwise once the text is entered. */
 export function createInput(label, name, value, isImmediate = false) {
   const input = createElement("input", { name, value: value ?? "", type: "search" });
-  input[isImmediate ? "oninput" : "onchange"] = () => changeState({ [name]: input.value || null, page: null }, isImmediate);
+  input[isImmediate ? "oninput" : "onchange"] = () =>
+    changeState({ [name]: input.value || null, page: null }, isImmediate);
   return createElement("label", {}, `${label} `, input);
 }
 

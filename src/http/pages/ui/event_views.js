@@ -1,7 +1,15 @@
 // A page of events, and the live tail. Both show the newest first.
 
 import { fetchRange } from "./api.js";
-import { createBadge, createControls, createElement, createInput, createLink, createNote, createVerdict } from "./elements.js";
+import {
+  createBadge,
+  createControls,
+  createElement,
+  createInput,
+  createLink,
+  createNote,
+  createVerdict,
+} from "./elements.js";
 import { convertToNanoseconds, formatCount, formatTime } from "./format.js";
 import { getStoryName, makeChangedUrl } from "./location.js";
 import { createRow, createTable } from "./sorted_table.js";
@@ -13,7 +21,11 @@ const POLL_INTERVAL_MS = 500;
 function renderPayload(_, event) {
   const text = event.payload ?? `base64: ${event.payload_base64}`;
   if (text.length <= PREVIEW_SIZE) return text;
-  const summary = createElement("summary", {}, `${text.slice(0, PREVIEW_SIZE)}… (${formatCount(text.length)} characters)`);
+  const summary = createElement(
+    "summary",
+    {},
+    `${text.slice(0, PREVIEW_SIZE)}… (${formatCount(text.length)} characters)`,
+  );
   const details = createElement("details", {}, summary);
   details.addEventListener("toggle", () => details.append(text), { once: true });
   return details;
@@ -21,11 +33,21 @@ function renderPayload(_, event) {
 
 function renderTime(timestamp, event) {
   const title = `timestamp ${timestamp}\noccurred_at ${event.occurred_at ?? "unknown"}\noperation_id ${event.operation_id}`;
-  return createElement("span", { title }, `${formatTime(timestamp)} `, event.provisional ? createBadge("provisional") : null);
+  return createElement(
+    "span",
+    { title },
+    `${formatTime(timestamp)} `,
+    event.provisional ? createBadge("provisional") : null,
+  );
 }
 
 function listColumns(source) {
-  const makeLinkColumn = (title, name, getValue) => ({ title, getValue, render: (value) => createLink(makeChangedUrl({ [name]: value }), value), className: "name" });
+  const makeLinkColumn = (title, name, getValue) => ({
+    title,
+    getValue,
+    render: (value) => createLink(makeChangedUrl({ [name]: value }), value),
+    className: "name",
+  });
   return [
     { title: "Time (UTC)", getValue: (event) => event.timestamp, render: renderTime },
     ...(source.story === null ? [makeLinkColumn("Story", "story", (event) => getStoryName(event.story))] : []),
@@ -38,14 +60,25 @@ function listColumns(source) {
 const readFilter = (state) => ({ run_id: state.get("run"), kind: state.get("kind") });
 
 function createFilterControls(state, ...children) {
-  const note = state.get("run") === "" ? createLink(makeChangedUrl({ run: null }), "Only events without a run id ×") : null;
-  return createControls(createInput("Run", "run", state.get("run")), createInput("Kind", "kind", state.get("kind")), note, ...children);
+  const note =
+    state.get("run") === "" ? createLink(makeChangedUrl({ run: null }), "Only events without a run id ×") : null;
+  return createControls(
+    createInput("Run", "run", state.get("run")),
+    createInput("Kind", "kind", state.get("kind")),
+    note,
+    ...children,
+  );
 }
 
 /** A page never ends among events with one timestamp, because `end` could not continue there. */
 async function fetchPage({ source, state, signal }) {
   const filter = readFilter(state);
-  const { items, verdict } = await fetchRange(source, "events", { ...filter, end: state.get("end"), last: PAGE_SIZE + 1 }, signal);
+  const { items, verdict } = await fetchRange(
+    source,
+    "events",
+    { ...filter, end: state.get("end"), last: PAGE_SIZE + 1 },
+    signal,
+  );
   if (items.length <= PAGE_SIZE) return { events: items, verdict, nextEnd: null };
   const oldestTimestamp = items[0].timestamp;
   const nextEnd = convertToNanoseconds(oldestTimestamp) + 1n;
@@ -85,7 +118,12 @@ export async function showTail(view) {
   const lostRanges = [];
   const skippedStories = new Set();
   const pollEvents = async () => {
-    const { items, verdict } = await fetchRange(source, "events", { ...readFilter(state), start, last: PAGE_SIZE }, signal);
+    const { items, verdict } = await fetchRange(
+      source,
+      "events",
+      { ...readFilter(state), start, last: PAGE_SIZE },
+      signal,
+    );
     for (const row of provisionalRows) row.remove();
     // A full reply may have omitted events, which must not leave a gap above older rows.
     if (items.length === PAGE_SIZE) body.replaceChildren();
@@ -99,7 +137,9 @@ export async function showTail(view) {
     lostRanges.push(...(verdict.lost_ranges ?? []).filter(isNew));
     for (const story of verdict.skipped_stories ?? []) skippedStories.add(story);
     const gaps = { lost_ranges: lostRanges, skipped_stories: [...skippedStories] };
-    status.replaceChildren(createVerdict({ ...verdict, ...gaps, verdict: lostRanges.length ? "incomplete" : verdict.verdict }));
+    status.replaceChildren(
+      createVerdict({ ...verdict, ...gaps, verdict: lostRanges.length ? "incomplete" : verdict.verdict }),
+    );
     pauseLink.href = makeChangedUrl({ view: "events", end: verdict.end });
   };
 
@@ -108,7 +148,9 @@ export async function showTail(view) {
       if (!document.hidden) await pollEvents();
     } catch (error) {
       if (error.needsToken) throw error;
-      status.replaceChildren(createElement("p", { className: "error" }, `The tail is not live, and tries again. ${error.message}`));
+      status.replaceChildren(
+        createElement("p", { className: "error" }, `The tail is not live, and tries again. ${error.message}`),
+      );
     }
     root.ariaBusy = "false";
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

@@ -41,7 +41,13 @@ export function showChronicles(view) {
   const render = (chronicle) => createLink(makeUrl({ chronicle }), chronicle);
   const columns = [
     { title: "Chronicle", key: "name", getValue: (item) => item.chronicle, render },
-    { title: "Stories", key: "stories", getValue: (item) => item.story_count, render: formatCount, className: "number" },
+    {
+      title: "Stories",
+      key: "stories",
+      getValue: (item) => item.story_count,
+      render: formatCount,
+      className: "number",
+    },
   ];
   return showListing(view, "chronicles", columns, "chronicles");
 }
@@ -52,7 +58,13 @@ export function showStories(view) {
     { title: "Story", key: "name", getValue: (item) => getStoryName(item.story), render },
     { title: "State", key: "state", getValue: (item) => item.state },
     { title: "Retention", getValue: (item) => item.retention ?? "unlimited" },
-    { title: "Created (UTC)", key: "created", getValue: (item) => item.created_at, render: (time) => formatTime(time, 19), className: "number" },
+    {
+      title: "Created (UTC)",
+      key: "created",
+      getValue: (item) => item.created_at,
+      render: (time) => formatTime(time, 19),
+      className: "number",
+    },
   ];
   return showListing(view, `${makeSourcePath(view.source)}/stories`, columns, "stories");
 }

@@ -27,9 +27,16 @@ export function extractNumbers(event) {
 
 /** Returns the source's kinds, and the paths in the last events of each kind, those of frequent kinds first. */
 export async function discoverMetrics(source, { start, end, kind }, signal) {
-  const summary = await fetchRange(source, "summary", { start, end, group_by: "kind", order_by: "-count", limit: 100 }, signal);
+  const summary = await fetchRange(
+    source,
+    "summary",
+    { start, end, group_by: "kind", order_by: "-count", limit: 100 },
+    signal,
+  );
   const kinds = summary.items.map((row) => row.kind ?? "");
-  const sampledKinds = kind ? [kind] : kinds.filter((name) => !CLAIM_KINDS.includes(name)).slice(0, MAX_SAMPLED_KIND_COUNT);
+  const sampledKinds = kind
+    ? [kind]
+    : kinds.filter((name) => !CLAIM_KINDS.includes(name)).slice(0, MAX_SAMPLED_KIND_COUNT);
   const fetchSample = (name) => fetchRange(source, "events", { start, end, kind: name, last: 100, wait: "0s" }, signal);
   const events = (await Promise.all(sampledKinds.map(fetchSample))).flatMap((sample) => sample.items);
   const paths = new Set(events.flatMap((event) => [...extractNumbers(event).keys()]));

@@ -39,6 +39,11 @@ export async function fetchSeries(chronicle, run, query, signal) {
     if (items.length <= MAX_EVENT_COUNT) return { samples: items.map(convertEvent), hasMeans: false, verdict };
   }
   const spanNs = convertToNanoseconds(run.last_timestamp) - convertToNanoseconds(run.first_timestamp);
-  const { items, verdict } = await fetchRange(source, "summary", { ...parameters, bucket: `${spanNs / BUCKET_COUNT + 1n}ns` }, signal);
+  const { items, verdict } = await fetchRange(
+    source,
+    "summary",
+    { ...parameters, bucket: `${spanNs / BUCKET_COUNT + 1n}ns` },
+    signal,
+  );
   return { samples: items.map(convertBucket), hasMeans: true, verdict };
 }

@@ -2,7 +2,16 @@
 
 import { fetchObject, fetchRange, makeSourcePath } from "./api.js";
 import { MAX_COMPARED_COUNT, RunCharts, createSwatch } from "./charts.js";
-import { createBadge, createControls, createElement, createInput, createLink, createNote, createSelect, createVerdict } from "./elements.js";
+import {
+  createBadge,
+  createControls,
+  createElement,
+  createInput,
+  createLink,
+  createNote,
+  createSelect,
+  createVerdict,
+} from "./elements.js";
 import { formatCount, formatNumber, formatTime } from "./format.js";
 import { changeState, getStoryName, makeUrl, readState } from "./location.js";
 import { discoverMetrics } from "./metrics.js";
@@ -16,7 +25,12 @@ const MAX_CLAIM_STORY_COUNT = 100;
 const DEFAULT_SORT = "-last_timestamp";
 const FIELD_KEY_PREFIX = "field.";
 const STATISTICS = [["", "Last"], ...["Max", "Min", "First", "Sum"].map((title) => [title.toLowerCase(), title])];
-const START_OPTIONS = [["", "All time"], ["now-1h", "Last hour"], ["now-24h", "Last day"], ["now-7d", "Last week"]];
+const START_OPTIONS = [
+  ["", "All time"],
+  ["now-1h", "Last hour"],
+  ["now-24h", "Last day"],
+  ["now-7d", "Last week"],
+];
 
 const getStatistic = (state) => STATISTICS.find(([name]) => name === state.get("statistic"))?.[0] || "last";
 // A story's name has no slash.
@@ -78,12 +92,24 @@ function listColumns(view, fields, statistic) {
   const renderClaim = (state, { claim }) =>
     createBadge(state, `${claim.operation_id}: generation ${claim.generation}, owner ${claim.owner ?? "none"}`);
   const renderNumber = (number) => createElement("span", { title: number }, formatNumber(number));
-  const makeTimeColumn = (title, key) => ({ title, key, getValue: (run) => run[key], render: (time) => formatTime(time, 19), className: "number" });
+  const makeTimeColumn = (title, key) => ({
+    title,
+    key,
+    getValue: (run) => run[key],
+    render: (time) => formatTime(time, 19),
+    className: "number",
+  });
   return [
     { title: "Run", key: "run_id", getValue: (run) => run.name, render: renderName, className: "name" },
     ...(story === null ? [{ title: "Story", key: "story", getValue: (run) => run.storyName, className: "name" }] : []),
     { title: "Claim", key: "claim", getValue: (run) => run.claim?.state ?? null, render: renderClaim },
-    ...fields.map((path) => ({ title: path, key: FIELD_KEY_PREFIX + path, getValue: (run) => run.fields[path][statistic], render: renderNumber, className: "number" })),
+    ...fields.map((path) => ({
+      title: path,
+      key: FIELD_KEY_PREFIX + path,
+      getValue: (run) => run.fields[path][statistic],
+      render: renderNumber,
+      className: "number",
+    })),
     { title: "Events", key: "count", getValue: (run) => run.count, render: formatCount, className: "number" },
     makeTimeColumn("First event (UTC)", "first_timestamp"),
     makeTimeColumn("Last event (UTC)", "last_timestamp"),
@@ -93,12 +119,25 @@ function listColumns(view, fields, statistic) {
 function createFieldControls(fields, discoveredPaths) {
   const setFields = (paths) => changeState({ field: paths.length ? paths : "" });
   const createButton = (path) =>
-    createElement("button", { ariaLabel: `Remove ${path}`, onclick: () => setFields(fields.filter((other) => other !== path)) }, `${path} ×`);
+    createElement(
+      "button",
+      { ariaLabel: `Remove ${path}`, onclick: () => setFields(fields.filter((other) => other !== path)) },
+      `${path} ×`,
+    );
   const suggestions = discoveredPaths.filter((path) => !fields.includes(path)).slice(0, 1000);
-  const input = createElement("input", { name: "field", placeholder: "Add a metric", ariaLabel: "Add a metric", disabled: fields.length >= MAX_FIELD_COUNT });
+  const input = createElement("input", {
+    name: "field",
+    placeholder: "Add a metric",
+    ariaLabel: "Add a metric",
+    disabled: fields.length >= MAX_FIELD_COUNT,
+  });
   input.onchange = () => setFields([...fields, input.value]);
   input.setAttribute("list", "paths");
-  return createControls(...fields.map(createButton), input, createElement("datalist", { id: "paths" }, ...suggestions.map((path) => new Option(path))));
+  return createControls(
+    ...fields.map(createButton),
+    input,
+    createElement("datalist", { id: "paths" }, ...suggestions.map((path) => new Option(path))),
+  );
 }
 
 export async function showRuns(view) {
@@ -126,27 +165,42 @@ export async function showRuns(view) {
   const table = createElement("div", { id: "runs" });
   const limitNote = `The table has the first ${formatCount(runs.length)} of ${formatCount(verdict.row_count)} runs by ${order}.`;
   const filterInput = createInput("Filter", "filter", view.state.get("filter"), true);
-  root.append(createVerdict(verdict), charts.root, createControls(filterInput, statisticControl, isTruncated ? createNote(limitNote) : null, claimNote), table);
+  root.append(
+    createVerdict(verdict),
+    charts.root,
+    createControls(filterInput, statisticControl, isTruncated ? createNote(limitNote) : null, claimNote),
+    table,
+  );
 
   view.onChange = (state) => {
     if (isTruncated && getServerOrder(state, fields) !== order) return view.reload();
     const sort = state.get("sort") ?? DEFAULT_SORT;
     const columns = listColumns(view, fields, getStatistic(state));
-    const sortedRuns = sortItems(filterItems(runs, (run) => run.label, state.get("filter")), columns, sort);
+    const sortedRuns = sortItems(
+      filterItems(runs, (run) => run.label, state.get("filter")),
+      columns,
+      sort,
+    );
     const hasMetrics = (run) => fields.some((path) => run.fields[path].count > 0);
     const comparedRuns = state.has("compare")
-      ? [...new Set(state.getAll("compare"))].slice(0, MAX_COMPARED_COUNT).flatMap((key) => runs.find((run) => run.key === key) ?? [])
+      ? [...new Set(state.getAll("compare"))]
+          .slice(0, MAX_COMPARED_COUNT)
+          .flatMap((key) => runs.find((run) => run.key === key) ?? [])
       : sortedRuns.filter(hasMetrics).slice(0, DEFAULT_COMPARED_COUNT);
     const selector = { title: "", render: (_, run) => createSelector(run, comparedRuns), className: "selector" };
     const focusedKey = table.contains(document.activeElement) ? document.activeElement.value : undefined;
     statisticControl.replaceChildren(createSelect("Value", "statistic", STATISTICS, state.get("statistic") ?? ""));
     table.replaceChildren(createPagedTable(sortedRuns, [selector, ...columns], sort, state.get("page"), "runs"));
-    [...table.querySelectorAll("input")].find((checkbox) => checkbox.value === focusedKey)?.focus({ preventScroll: true });
+    [...table.querySelectorAll("input")]
+      .find((checkbox) => checkbox.value === focusedKey)
+      ?.focus({ preventScroll: true });
     charts.showRuns(comparedRuns, state);
   };
   view.onChange(readState());
 
-  claimNote.textContent = await loadClaims(runs, source.chronicle, signal).catch((error) => `The claims are incomplete. ${error.message}`);
+  claimNote.textContent = await loadClaims(runs, source.chronicle, signal).catch(
+    (error) => `The claims are incomplete. ${error.message}`,
+  );
   signal.throwIfAborted();
   view.onChange(readState());
 }

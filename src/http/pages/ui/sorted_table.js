@@ -42,7 +42,9 @@ function createHeader(column, sort) {
   const isSorted = column.key === key;
   if (isSorted) header.setAttribute("aria-sort", isDescending ? "descending" : "ascending");
   const prefix = (isSorted ? !isDescending : column.className === "number") ? "-" : "";
-  header.append(column.key ? createLink(makeChangedUrl({ sort: prefix + column.key, page: null }), column.title) : column.title);
+  header.append(
+    column.key ? createLink(makeChangedUrl({ sort: prefix + column.key, page: null }), column.title) : column.title,
+  );
   return header;
 }
 
@@ -52,10 +54,15 @@ function createCell(column, item) {
   return createElement("td", { className: column.className ?? "" }, content);
 }
 
-export const createRow = (columns, item) => createElement("tr", {}, ...columns.map((column) => createCell(column, item)));
+export const createRow = (columns, item) =>
+  createElement("tr", {}, ...columns.map((column) => createCell(column, item)));
 
 export function createTable(columns, body, sort = "") {
-  const head = createElement("thead", {}, createElement("tr", {}, ...columns.map((column) => createHeader(column, sort))));
+  const head = createElement(
+    "thead",
+    {},
+    createElement("tr", {}, ...columns.map((column) => createHeader(column, sort))),
+  );
   return createElement("div", { className: "table" }, createElement("table", {}, head, body));
 }
 
