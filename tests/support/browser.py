@@ -72,7 +72,7 @@ def run_browser(profile_directory):
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
     options.accept_insecure_certs = True  # That of a local cluster.
-    options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
+    options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
     arguments = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--no-proxy-server"]
     arguments += ["--disable-background-networking", "--disable-component-update", "--disable-sync"]
     arguments += ["--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1", f"--user-data-dir={profile_directory}"]

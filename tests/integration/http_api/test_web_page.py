@@ -144,13 +144,18 @@ def test_users_text_stays_text(browser, api):
 
 def test_large_campaign_has_one_page_of_elements_and_bounded_charts(browser, api):
     append_events(api, "ui-large", [make_probe(f"run-{index}", score=index * 7 % 6000) for index in range(6000)], "a")
-    append_events(api, "ui-large", [make_probe("long", score=-1)] * 6000, "b")
-    open_complete_view(browser, api, chronicle="ui-large", view="runs", sort="-field.score", compare="b/long")
-    assert browser.read_texts(".pager .note") == ["1\u2013100 of 6,001 runs"]
+    long_events = [make_probe("long", score=-1)] * 100_001
+    append_events(api, "ui-large", long_events + [make_probe("spike", score=-(n == 1234)) for n in range(5000)], "b")
+    open_complete_view(
+        browser, api, chronicle="ui-large", view="runs", sort="-field.score", compare=["b/long", "b/spike"]
+    )
+    assert browser.read_texts(".pager .note") == ["1\u2013100 of 6,002 runs"]
     browser.click_element(".pager a", "Next")
     assert browser.read_column("score") == [str(score) for score in range(5899, 5799, -1)]
-    points = browser.read_chart("score")["b / long"]
-    assert len(points) <= 502 and {point[1] for point in points} == {-1}
+    lines = browser.read_chart("score")
+    assert max(map(len, lines.values())) <= 502
+    assert [{point[1] for point in points} for points in lines.values()] == [{-1}, {-1, 0}]
+    assert browser.read_texts(".legend > span") == ["b / long (means)", "b / spike"]
     browser.find_element("input[name=filter]").send_keys("RUN-5999")
     wait_until(lambda: browser.read_column("Run") == ["run-5999"])
 

@@ -34,6 +34,7 @@ const TIME_STEPS_MS = [
   ...[1, 2, 5, 15, 30, 60, 120, 300, 900, 1800, 3600, 7200, 21600, 43200, 86400].map((seconds) => seconds * 1000),
 ];
 const TIME_TICK_COUNT = 4;
+const MAX_POINT_COUNT = 500;
 
 export function createSwatch(index) {
   const swatch = createElement("span", { className: "swatch" });
@@ -55,6 +56,20 @@ function listPoints(samples, path, axis) {
       points.push({ x, y: sample.numbers.get(path), isProvisional: sample.isProvisional });
   }
   return points;
+}
+
+/** Keeps the ends, and the extremes of each group of points. Chart.js's own decimation needs ascending x values. */
+function decimatePoints(points) {
+  if (points.length <= MAX_POINT_COUNT) return points;
+  const groupSize = Math.ceil((2 * points.length) / MAX_POINT_COUNT);
+  const keptPoints = new Set([points[0]]);
+  for (let index = 0; index < points.length; index += groupSize) {
+    const group = points.slice(index, index + groupSize);
+    const lowest = group.reduce((left, right) => (right.y < left.y ? right : left));
+    const highest = group.reduce((left, right) => (right.y > left.y ? right : left));
+    for (const point of group) if (point === lowest || point === highest) keptPoints.add(point);
+  }
+  return [...keptPoints.add(points.at(-1))];
 }
 
 function makeDataset(run, index, points) {
@@ -245,7 +260,7 @@ export class RunCharts {
     grid.append(...paths.map(createFigure));
     this.#charts = paths.map((path, index) => {
       const datasets = runs.map((run, runIndex) =>
-        makeDataset(run, runIndex, listPoints(series[runIndex].samples, path, axis)),
+        makeDataset(run, runIndex, decimatePoints(listPoints(series[runIndex].samples, path, axis))),
       );
       return createChart(canvases[index], datasets, axis, completeThroughMs);
     });

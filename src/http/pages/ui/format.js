@@ -8,7 +8,9 @@ export const formatTime = (timestamp, size = 23) => timestamp.slice(0, size).rep
 export function formatNumber(number) {
   if (Number.isSafeInteger(number)) return String(number);
   const magnitude = Math.abs(number);
-  return magnitude < 1e-3 || magnitude >= 1e6 ? number.toExponential(3) : String(Number(number.toPrecision(6)));
+  return magnitude < 1e-3 || magnitude >= 1e6
+    ? Number(number.toPrecision(4)).toExponential()
+    : String(Number(number.toPrecision(6)));
 }
 
 export function convertToNanoseconds(timestamp) {

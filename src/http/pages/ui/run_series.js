@@ -7,6 +7,9 @@ import { extractNumbers } from "./metrics.js";
 // A longer run is shown as the means of BUCKET_COUNT intervals.
 const MAX_EVENT_COUNT = 5000;
 const BUCKET_COUNT = 500n;
+// A file that was appended at once has its timestamps in fewer intervals than this, and is read up to the higher limit.
+const MIN_BUCKET_COUNT = 100;
+const MAX_BULK_EVENT_COUNT = 100_000;
 
 /**
  * @typedef {object} Sample
@@ -33,17 +36,19 @@ function convertBucket(row) {
 export async function fetchSeries(chronicle, run, query, signal) {
   const source = { chronicle, story: run.storyName };
   const parameters = { ...query, run_id: run.run_id ?? "", start: run.first_timestamp, wait: "0s" };
-  if (run.count <= MAX_EVENT_COUNT) {
-    // The count lacks the provisional events.
-    const { items, verdict } = await fetchRange(source, "events", { ...parameters, last: MAX_EVENT_COUNT + 1 }, signal);
-    if (items.length <= MAX_EVENT_COUNT) return { samples: items.map(convertEvent), hasMeans: false, verdict };
-  }
-  const spanNs = convertToNanoseconds(run.last_timestamp) - convertToNanoseconds(run.first_timestamp);
-  const { items, verdict } = await fetchRange(
-    source,
-    "summary",
-    { ...parameters, bucket: `${spanNs / BUCKET_COUNT + 1n}ns` },
-    signal,
-  );
-  return { samples: items.map(convertBucket), hasMeans: true, verdict };
+  // The count lacks the provisional events, so the reply may still exceed `maxCount`.
+  const tryFetchEvents = async (maxCount) => {
+    if (run.count > maxCount) return null;
+    const { items, verdict } = await fetchRange(source, "events", { ...parameters, last: maxCount + 1 }, signal);
+    return items.length <= maxCount ? { samples: items.map(convertEvent), hasMeans: false, verdict } : null;
+  };
+  const fetchMeans = async () => {
+    const spanNs = convertToNanoseconds(run.last_timestamp) - convertToNanoseconds(run.first_timestamp);
+    const bucket = `${spanNs / BUCKET_COUNT + 1n}ns`;
+    const { items, verdict } = await fetchRange(source, "summary", { ...parameters, bucket }, signal);
+    return { samples: items.map(convertBucket), hasMeans: true, verdict };
+  };
+  const series = (await tryFetchEvents(MAX_EVENT_COUNT)) ?? (await fetchMeans());
+  const isCoarse = series.hasMeans && series.samples.length < MIN_BUCKET_COUNT;
+  return (isCoarse && (await tryFetchEvents(MAX_BULK_EVENT_COUNT))) || series;
 }

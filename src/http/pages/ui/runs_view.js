@@ -157,13 +157,15 @@ export async function showRuns(view) {
   const order = getServerOrder(readState(), fields);
   const query = { ...range, field: fields, group_by: ["story", "run_id"], order_by: order, limit: MAX_RUN_COUNT };
   const { items, verdict } = await fetchRange(source, "summary", query, signal);
-  const runs = items.map((row) => convertToRun(row, source));
-  const isTruncated = verdict.row_count > runs.length;
+  const hasMetrics = (row) => fields.some((path) => row.fields[path].count > 0);
+  // Claims and their checkpoints would otherwise add a row without a run id to every campaign.
+  const runs = items.filter((row) => row.run_id !== null || hasMetrics(row)).map((row) => convertToRun(row, source));
+  const isTruncated = verdict.row_count > items.length;
   const charts = new RunCharts(view, fields, range.kind, verdict);
   const statisticControl = createElement("span", {});
   const claimNote = createNote("Loading the claims…");
   const table = createElement("div", { id: "runs" });
-  const limitNote = `The table has the first ${formatCount(runs.length)} of ${formatCount(verdict.row_count)} runs by ${order}.`;
+  const limitNote = `The table has the first ${formatCount(items.length)} of ${formatCount(verdict.row_count)} runs by ${order}.`;
   const filterInput = createInput("Filter", "filter", view.state.get("filter"), true);
   root.append(
     createVerdict(verdict),
@@ -181,7 +183,6 @@ export async function showRuns(view) {
       columns,
       sort,
     );
-    const hasMetrics = (run) => fields.some((path) => run.fields[path].count > 0);
     const comparedRuns = state.has("compare")
       ? [...new Set(state.getAll("compare"))]
           .slice(0, MAX_COMPARED_COUNT)
