@@ -3,7 +3,7 @@ storylog_add_library(http storylog_http_protocol storylog_threaded_client libz.a
 
 function(add_page_file name path)
   file(READ ${path} content)
-  set(page_files "${page_files}{\"${name}\", R\"file(${content})file\"},\n" PARENT_SCOPE)
+  set(page_files "${page_files}{\"${name}\", R\"file(${content})file\"sv},\n" PARENT_SCOPE)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${path})
 endfunction()
 
