@@ -4,6 +4,8 @@ A browser showed the cluster's health, and no event, run or chart. [The manual](
 
 ## Libraries
 
+Only the chosen one was tried.
+
 | Chart library | Source | Verdict |
 |---|---|---|
 | uPlot | npm | Built for speed, but the server's build would need Node.js. Its lines share one x array, and runs do not |
