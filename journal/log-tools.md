@@ -56,4 +56,4 @@ Fuzzing found that a member with an empty name escaped normalization: the scanne
 Decoding a line of 330 bytes took 0.4 us without fields, 1.0 us with two ids, and 2.7 us with an RFC 3339 time too, which `std::regex` parsed.
 With a direct parser, the last case takes 1.2 us. Both parsers gave the same results and messages for two million mutated times.
 
-`bench/run_log_tools.py` measured the rest, with one request at a time on a local cluster. FIGURES
+`bench/run_log_tools.py` measured the rest, with one request at a time on a local cluster.

@@ -39,4 +39,4 @@ Paging has a similar trap. `end` is exclusive and events may share a timestamp, 
 
 ## Speed
 
-`bench/run_web_page.py`, in milliseconds until the frame after the last request. FIGURES
+`bench/run_web_page.py`, in milliseconds until the frame after the last request.

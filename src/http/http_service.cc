@@ -22,8 +22,8 @@ std::vector<http::Route> list_routes(Runtime& runtime, RpcClient& node_client, h
   std::vector<http::Route> routes = http::list_monitoring_routes(node_client, node.address, node.role);
   if (node.role != NodeRole::kCoordinator) return routes;
   for (const auto& group : {http::list_append_routes(), http::list_claim_routes(), http::list_read_routes(read_thread),
-                            http::list_summary_routes(read_thread), http::list_admin_routes(),
-                            http::list_page_routes(), http::list_otlp_routes(runtime)}) {
+                            http::list_summary_routes(read_thread), http::list_admin_routes(), http::list_page_routes(),
+                            http::list_otlp_routes(runtime)}) {
     routes.insert(routes.end(), group.begin(), group.end());
   }
   return routes;
