@@ -1,9 +1,91 @@
 # Where the time goes at full size
 
-**Problem.** All speed work of 0.5.0 so far was measured on one machine, where a packet is nearly free and no machine is slower than another.
+**Problem.** All earlier speed work of 0.5.0 was measured on one machine, where a packet is nearly free and no machine is slower than another.
+Three questions needed separate machines:
 
-## Questions that only separate machines can answer
+1. At 1.2 million events/s on 250 server cores, where does an event's time go, and what sets the tail? 256 machines.
+2. Does the faster failure detector cause false failovers on slow, shared machines? 42 machines, and the full size.
+3. Which is better for the same cores: machines of two, four or eight?
 
-1. Does the faster failure detector cause false failovers on slow, shared machines? 30 machines, alternating with 0.4.0.
-2. Which is better for the same cores: machines of two, four or eight? The same cluster with larger keepers, and the roofline program on them.
-3. At full size, 1.2 million events/s on 250 server cores, where does an event's time go, and what sets the tail? 256 machines.
+The machines are virtual and share their hosts with other tenants. Their traffic passes through a tunnel that uses their own cores, and a round trip takes about 2 ms.
+[Benchmarks](../docs/internals/benchmarks.md#a-whole-cluster-with-faults) has the commands, and `report.py` prints the figures of these tables.
+
+## The table
+
+df9060f8, one run with default settings on 256 two-core machines: 81 keepers, 27 mergers, 5 coordinators and 3 etcd members in three zones, 9 MinIO servers and 131 client hosts,
+with clocks 10 ms apart. The figures are of the 30 steady seconds at 1.2 million events/s. The run verified 126.7 million events, and no append failed.
+
+**The limit** is a skeleton with the path's messages, bytes and fsyncs and nothing else, run twice on the same machines minutes later. It has even load, so it cannot avoid a slow machine,
+and its split story has a shard on every keeper. Of its median of 25 ms, 10 are the mean wait for the 20 ms tick and 8 the time from the tick to the slot. The rest is three network hops and a sync.
+
+| Time-to-final, ms | Typical event (p50) | Slowest 1% (p99) | Limit: p50; p99 | Ratio to the limit |
+|---|---|---|---|---|
+| All stories but the hot one | 36 | 190 | 25; 68 and 107 | 1.5; 1.8 to 2.8 |
+| Hot story, 17 shards | 80 | 393 | 83; 429, and over 2,000 in the other run | No useful limit |
+| All events | 65 | 266 | 26; 240, and over 2,000 | 2.5; 1.1 |
+
+| Phase of one event, ms | Measured on | p50: half of the machines; 90%; the last | p99: the same |
+|---|---|---|---|
+| The writer starts late | 119 client hosts | 0.2; 0.3; 1.8 | 2.4; 20; 112 |
+| Leader: request to acknowledgement | 71 leaders | 13; 24; 34 | 49; 181; 281 |
+| Within that, a follower's sync | 81 keepers | 2.3; 6.5; 13 | 14; 82; 279 |
+| Within that, a split story's id registration | 12 id owners | 9.7; 16; 18 | 26; 49; 92 |
+| Intended send time to acknowledgement | 119 client hosts | 38; 47; 64 | 145; 174; 315 |
+| Intended send time to final | 131 client hosts | 35; 53; 87 | 168; 197; 455 |
+
+So **the long tail** of the leaders' p99 is 100 ms, from 181 to 281. But each client host writes to many leaders, so the slowest fifth of them sets the p99 of every client.
+
+| Mean of a two-core machine, in cores | Computing: the process | Sending: its system calls; the tunnel and the rest of the kernel | Waiting for the disk | Stolen by the host | Idle | The process waits for a core | Events/s led |
+|---|---|---|---|---|---|---|---|
+| The fastest 90% of the leaders | 0.17 | 0.14; 0.72 | 0.08 | 0.14 | 0.74 | 0.32 | 17,400 |
+| The slowest 10% | 0.15 | 0.14; 0.54 | 0.09 | **0.60** | 0.48 | 0.40 | 11,800 |
+| The skeleton's keepers | 0.09 with its system calls | 0.52 | Not measured | 0.18 | | | 14,800 |
+| Mergers | 0.22 | 0.13; 0.34 | 0.03 | 0.17 | 1.11 | 0.69 | |
+| Writers' hosts | 0.27 | 0.12; 0.41 | 0 | 0.20 | 1.01 | 0.40 | |
+
+The figures come from `/proc/stat` and each thread's `stat` and `schedstat`. The sending column includes the file system's work, which was not separated. A keeper is idle while it waits for the next tick or
+a follower's reply, and its disk has a request in progress for 27% of the time.
+
+**Why the last ones were last: slower machines, not more work.** The slowest leaders lost four times as much CPU time to their hosts, and led a third fewer events. The balancer moved only 9 shards in those 30 s,
+although the median event loop was 42% busy. One of the five slowest had a quiet host, and that was not explained. Apart from the tail, the machines are busy sending: four fifths of a keeper's CPU time is outside
+its own code, for 5,500 messages a second, of which 3,900 are acknowledgements and 1,300 are pages.
+
+## The other runs on those machines
+
+| Run | Steady p50; p99 | Without the hot story | Hot shards | Stolen cores per keeper | New epochs without a fault, in 65 s | Longest freeze: no fault; paused keeper |
+|---|---|---|---|---|---|---|
+| df9060f8, as above | 65; 266 | 36; 190 | 17 | 0.20 | **17** | 957; 453 |
+| 0.4.0, without zones | **51; 150** | 30; 112 | 11 | 0.10 | 0 | 4,129; 895 |
+
+**df9060f8 is slower than 0.4.0 here.** Its hosts were twice as noisy, so one pair of runs does not give the size of the regression. The false failovers and the additional shards are its own, though.
+
+- **A zone's power loss** (27 keepers, 9 mergers, a coordinator and an etcd member) failed no append. The longest freeze was 1,054 ms, and the longest time-to-final 4.1 s. Two seconds after the failovers, the other 53 partitions
+  changed their epoch to drop a follower, and that second had the worse p99: 1.9 s against 1.0 to 1.4.
+- **Three mergers filled their 8 GiB disks** after 67 s at the peak, and merges were refused from then on.
+- **A ramp to 2.4 million events/s** over 42 s, with the same writers, reached that rate with a p50 of 60 ms and a p99 of 451 ms, or 174 to 221 ms in the last seconds sampled. Keepers' machines used 1.2 cores.
+  At about 1.5 million, 2,249 appends failed and a story froze for 8.4 s. In those seconds one client host lost 1.78 of its two cores, which is the probable cause.
+
+## False failovers on 12 keepers
+
+15% of the full load, on 42 two-core machines. A mistake in the commands stopped the servers before the readers had finished, so only the first run is verified, and a second run of df9060f8 did not start.
+
+| Code | 45,000/s: p50; p99 | 180,000/s: p50; p99 | Failovers without a fault, in 65 s | Keeper's machine, cores | Hot shards |
+|---|---|---|---|---|---|
+| df9060f8 | 14; 34 | 26; 71 | 1, which took three epochs | 0.88 | 4 |
+| 0.4.0 | 17; 47 | 24; 58 | 0 | 0.82 | 1 |
+| 0.4.0 | 19; 49 | 26; 67 | 0 | 0.80 | 1 |
+
+**Yes, the detector of df9060f8 causes false failovers.** These machines stall for 50 to 130 ms, and for several hundred at full size.
+
+## Two, four or eight cores
+
+The same load on 24 keeper cores, with df9060f8 and one run each.
+
+| Keepers' machines | p50; p99 at 180,000/s | Cores used in all; stolen per machine | Skeleton: p50; p99; cores used in all |
+|---|---|---|---|
+| 12 with two cores | 26; 71 | 10.5; 0.04 | 24; 66; 6.0 |
+| 6 with four | 26; 97 | 9.5; 0.39 | 41; 176; 5.0 |
+| 3 with eight, and two keepers on each | 31; 109 | 9.1; 0.49 | 29; 100; 4.2 |
+
+**Two cores are best here.** Larger machines use a tenth less CPU time, but lose more of it to their hosts, and each failure moves twice the load. With four cores, the seconds in which a paused keeper caught up had a p99
+of up to 790 ms. Packets matter on all three: the tunnel and the kernel's threads take 1.5 to 2 times the time of the keepers' processes.
