@@ -31,6 +31,7 @@ class KeeperService final : public StateMachineHost {
   DiskReserve get_disk_reserve() const override { return resource_monitor_.get_disk_reserve(); }
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
+  double get_stolen_cpu_share() const override { return resource_monitor_.get_cpu_meter().get_stolen_share(); }
 
   // Sends every follow to another replica, and accepts no more. A keeper that has handed a partition over learns of
   // that late, so its readers would see a stall.
