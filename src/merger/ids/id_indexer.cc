@@ -11,7 +11,14 @@ namespace {
 constexpr size_t kMaxUpdateStepCount = 256;
 constexpr size_t kMaxRebuildStepCount = 16;
 constexpr size_t kFetchesPerStep = 16;
-constexpr size_t kSegmentBytesPerStep = 32 * kMiB;
+constexpr size_t kIdBytesPerStep = 32 * kMiB;
+constexpr Duration kMaxReplyDelay = kIdRequestTimeout - 500ms;
+
+// Returns an upper bound. An extent of an earlier version has no event_count.
+uint64_t estimate_id_bytes(const Extent& segment) {
+  return segment.event_count == 0 ? segment.bytes.size_bytes
+                                  : std::min(segment.bytes.size_bytes, segment.event_count * sizeof(IdLocation));
+}
 
 // Returns whether the ids from `start` on cost less to read from their segments than to copy with a whole id file.
 bool has_few_merged_segments(const CatalogRecord& record, Timestamp start) {
@@ -37,25 +44,39 @@ void IdIndexer::index_slices(const IndexIdsRequest& request, const Responder<Ind
     if (slice.is_valid() && record.id_slice_bits <= kMaxIdSliceBits) continue;
     return responder.send_error(make_error(ErrorCode::kInvalidArgument, "invalid id slice of story {}", slice.story));
   }
-  const auto reply = std::make_shared<IndexIdsReply>(IndexIdsReply{.is_complete = true});
-  const auto index_slice = [this, request, reply](size_t index, const Task& on_done) {
-    const auto& [slice, record] = request.slices[index];
+  const auto is_answered = std::make_shared<bool>();
+  const auto shared_request = std::make_shared<const IndexIdsRequest>(request);
+  const Task send_reply = [=, this] {
+    if (!std::exchange(*is_answered, true)) send_index_progress(*shared_request, responder);
+  };
+  const auto index_slice = [this, shared_request](size_t index, const Task& on_done) {
+    const auto& [slice, record] = shared_request->slices[index];
     index_.apply_record(slice.story, record);
     if (index_.get_state(slice).get_indexed_through() >= record.merged_through) return on_done();
-    const auto report_result = [this, slice = slice, reply, on_done](bool is_complete) {
-      if (!is_complete) reply->add_incomplete_slice(index_.get_state(slice).get_indexed_through());
-      on_done();
-    };
     const bool is_rebuild = select_segments(slice, record.extents).empty();
-    const auto on_extended = [=](const Result<void>& extended) {
-      if (!is_rebuild) report_result(static_cast<bool>(extended));
+    const auto on_extended = [=](const Result<void>& /*extended*/) {
+      if (!is_rebuild) on_done();
     };
     extend_index(slice, record.merged_through, tiers_.get_monotonic_time() + kIdRequestTimeout, on_extended,
                  record.extents);
-    if (is_rebuild) report_result(false);
+    if (is_rebuild) on_done();
   };
-  run_concurrent_loop(tiers_.runtime, request.slices.size(), SIZE_MAX, index_slice,
-                      [reply, responder] { responder.send_reply(*reply); });
+  const client::TaskId timeout = tiers_.session.schedule_task(kMaxReplyDelay, send_reply);
+  run_concurrent_loop(tiers_.runtime, request.slices.size(), SIZE_MAX, index_slice, [=, this] {
+    if (!*is_answered) tiers_.session.cancel_task(timeout);
+    send_reply();
+  });
+}
+
+void IdIndexer::send_index_progress(const IndexIdsRequest& request, const Responder<IndexIdsReply>& responder) const {
+  IndexIdsReply reply{.is_complete = true};
+  std::string indexed_times;
+  for (const auto& [slice, record] : request.slices) {
+    const Timestamp indexed_through = index_.get_state(slice).get_indexed_through();
+    if (indexed_through < record.merged_through) reply.add_incomplete_slice(indexed_through);
+    indexed_times.append(view_bytes(indexed_through));
+  }
+  responder.send_reply(reply, SharedBytes(std::move(indexed_times)));
 }
 
 void IdIndexer::extend_index(IdSlice slice, Timestamp end, MonotonicTime deadline, const Callback<void>& callback,
@@ -105,8 +126,8 @@ std::vector<Extent> IdIndexer::select_segments(IdSlice slice, std::span<const Ex
   std::vector<Extent> segments;
   uint64_t size_bytes = 0;
   for (const Extent& extent : find_extents_from(extents, index_.get_state(slice).get_indexed_through())) {
-    if (extent.level > 0 || size_bytes >= kSegmentBytesPerStep) break;
-    size_bytes += segments.emplace_back(extent).bytes.size_bytes;
+    if (extent.level > 0 || size_bytes >= kIdBytesPerStep) break;
+    size_bytes += estimate_id_bytes(segments.emplace_back(extent));
   }
   return segments;
 }

@@ -7,7 +7,10 @@
 namespace storylog {
 
 // Extends this merger's IdIndex with the id sections of new segments, and with other mergers' id files. It reads
-// archived id sections only if neither a merger nor the archive has an id file with their ids. Serves IndexIdsRequest.
+// archived id sections only if neither a merger nor the archive has an id file with their ids.
+//
+// Serves IndexIdsRequest, always within kIdRequestTimeout. The attachment of the reply is an array with the Timestamp
+// through which each slice is indexed.
 class IdIndexer {
  public:
   IdIndexer(Tiers& tiers, IdSectionReader& sections, IdIndex& index, IdArchive& archive);
@@ -24,6 +27,7 @@ class IdIndexer {
                  const std::vector<Extent>& extents = {});
   Error record_failure(IdSlice slice);
   void index_slices(const IndexIdsRequest& request, const Responder<IndexIdsReply>& responder);
+  void send_index_progress(const IndexIdsRequest& request, const Responder<IndexIdsReply>& responder) const;
   // Returns the segments among `extents` that one step indexes next, which may be none.
   std::vector<Extent> select_segments(IdSlice slice, std::span<const Extent> extents) const;
   void run_rebuild_step(IdSlice slice, const Callback<void>& callback);

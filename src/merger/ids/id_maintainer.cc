@@ -187,7 +187,7 @@ void IdMaintainer::divide_story(StoryId story, const CatalogRecordPointer& recor
                           return callback(Error{ErrorCode::kUnavailable, "cannot update the catalog"});
                         STORYLOG_COVER("ids.story_divided");
                         STORYLOG_LOG(kInfo, "the ids of story {} have {} slices", story, 1 << slice_bits);
-                        notify_id_holders(tiers_, records, [callback] { callback({}); });
+                        notify_id_holders(tiers_, records, [callback](const IndexedTimes& /*times*/) { callback({}); });
                       });
                     });
 }

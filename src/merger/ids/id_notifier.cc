@@ -35,8 +35,25 @@ std::vector<IdSlice> list_current_slices(const CatalogRecords& records) {
   return slices;
 }
 
+struct IndexProgress {
+  IndexIdsReply total;
+  std::map<IdSlice, Timestamp> indexed_through;  // The highest of the slice's live holders.
+
+  void add_reply(const IndexIdsRequest& request, const Result<IndexIdsReply>& reply,
+                 const std::vector<Timestamp>& indexed_times) {
+    total.is_complete &= reply && reply->is_complete;
+    if (reply && reply->incomplete_from) total.add_incomplete_slice(*reply->incomplete_from);
+    for (size_t index = 0; index < request.slices.size(); ++index) {
+      const auto& [slice, record] = request.slices[index];
+      Timestamp& highest = indexed_through[slice];
+      // A merger of an earlier version sends no times.
+      if (reply) highest = std::max(highest, index < indexed_times.size() ? indexed_times[index] : record.merged_through);
+    }
+  }
+};
+
 void send_notifications(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
-                        ExtentSelection selection, const std::function<void(const IndexIdsReply&)>& callback) {
+                        ExtentSelection selection, const std::function<void(const IndexProgress&)>& callback) {
   const std::vector<NodeStatus> eligible = list_eligible_id_holders(tiers);
   std::map<std::string, std::vector<IndexIdsRequest>> requests_by_name;
   for (const IdSlice slice : slices) {
@@ -53,18 +70,18 @@ void send_notifications(Tiers& tiers, const std::vector<IdSlice>& slices, const 
     for (IndexIdsRequest& request : entry.mapped()) requests.emplace_back(merger.node.address, std::move(request));
   }
   const size_t request_count = requests.size();
-  const auto total = std::make_shared<IndexIdsReply>(IndexIdsReply{.is_complete = requests_by_name.empty()});
-  auto send_request = [&tiers, requests = std::move(requests), total](size_t index, const Task& on_done) {
-    tiers.get_rpc_client().call(requests[index].first, requests[index].second, kIdRequestTimeout,
-                                [total, on_done](const Result<IndexIdsReply>& reply) {
-                                  total->is_complete &= reply && reply->is_complete;
-                                  if (reply && reply->incomplete_from)
-                                    total->add_incomplete_slice(*reply->incomplete_from);
-                                  on_done();
-                                });
+  const auto progress = std::make_shared<IndexProgress>(IndexProgress{{.is_complete = requests_by_name.empty()}});
+  const auto shared_requests = std::make_shared<const decltype(requests)>(std::move(requests));
+  const auto send_request = [&tiers, shared_requests, progress](size_t index, const Task& on_done) {
+    const auto on_reply = [=](const Result<IndexIdsReply>& reply, const SharedBytes& indexed_times) {
+      progress->add_reply((*shared_requests)[index].second, reply, load_array<Timestamp>(indexed_times.view()));
+      on_done();
+    };
+    const auto& [address, request] = (*shared_requests)[index];
+    tiers.get_rpc_client().call(address, request, kIdRequestTimeout, on_reply);
   };
-  run_concurrent_loop(tiers.runtime, request_count, SIZE_MAX, std::move(send_request),
-                      [total, callback] { callback(*total); });
+  run_concurrent_loop(tiers.runtime, request_count, SIZE_MAX, send_request,
+                      [progress, callback] { callback(*progress); });
 }
 
 }  // namespace
@@ -95,12 +112,20 @@ std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count) {
 // A new holder copies the ids of an archived extent from another merger.
 void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
                        const std::function<void(const IndexIdsReply&)>& callback) {
-  send_notifications(tiers, slices, records, ExtentSelection::kMerged, callback);
+  send_notifications(tiers, slices, records, ExtentSelection::kMerged,
+ [callback](const IndexProgress& progress) { callback(progress.total); });
 }
 
-void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done) {
-  send_notifications(tiers, list_current_slices(records), records, ExtentSelection::kAll,
-                     [on_done](const IndexIdsReply& /*reply*/) { on_done(); });
+void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const std::function<void(const IndexedTimes&)>& callback) {
+  const auto on_progress = [callback](const IndexProgress& progress) {
+    IndexedTimes times;
+    for (const auto& [slice, indexed_through] : progress.indexed_through) {
+      Timestamp& lowest = times.try_emplace(slice.story, indexed_through).first->second;
+      lowest = std::min(lowest, indexed_through);
+    }
+    callback(times);
+  };
+  send_notifications(tiers, list_current_slices(records), records, ExtentSelection::kAll, on_progress);
 }
 
 void check_id_holders(Tiers& tiers, const CatalogRecords& records) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -23,8 +24,13 @@ std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count);
 void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
                        const std::function<void(const IndexIdsReply&)>& callback);
 
+// For each story, the time through which each of its slices is known to be indexed by at least one holder. Slices
+// without a live holder do not count, and a story that has only those is absent.
+using IndexedTimes = std::map<StoryId, Timestamp>;
+
 // Does that for all slices of the stories of `records`, which have just changed.
-void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const Task& on_done);
+void notify_id_holders(Tiers& tiers, const CatalogRecords& records,
+                       const std::function<void(const IndexedTimes&)>& callback);
 
 // Does that for stories that may have been idle for long, so that an index is rebuilt even if no merger has it.
 void check_id_holders(Tiers& tiers, const CatalogRecords& records);

@@ -259,12 +259,12 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     detection_times_.erase(story);
     if (updated.abandonment_count == 0) {
       // A holder that is cut off from the metadata store would delay the reply.
-      notify_id_holders(tiers_, records, [] {});
+      notify_id_holders(tiers_, records, [](const IndexedTimes& /*times*/) {});
       return search->responder.send_reply({});
     }
     if (!search->lost_extents.empty())
       STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
-    notify_id_holders(tiers_, records, [search] { search->responder.send_reply({}); });
+    notify_id_holders(tiers_, records, [search](const IndexedTimes& /*times*/) { search->responder.send_reply({}); });
   });
 }
 

@@ -5,6 +5,13 @@
 #include "schema/mirror_messages.h"
 
 namespace storylog {
+namespace {
+
+// A keeper holds the published events and their ids in the meantime, so an index that is being rebuilt must not fill it.
+constexpr Duration kMaxIndexWait = 20s;
+constexpr Duration kNotificationRetryDelay = 500ms;
+
+}  // namespace
 
 TrimNotifier::TrimNotifier(Tiers& tiers)
     : tiers_(tiers), timer_(tiers.runtime, 100ms, [this] {
@@ -16,22 +23,44 @@ TrimNotifier::TrimNotifier(Tiers& tiers)
 void TrimNotifier::add_watermark(PartitionId partition, StoryWatermark watermark) {
   watermark.is_deleted = watermark.published_through == Timestamp::max();
   if (watermark.is_deleted) watermark.published_through = {};
-  unindexed_watermarks_[partition][watermark.story] = watermark;
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  const MonotonicTime deadline = watermark.has_pending_lost_events ? now : now + kMaxIndexWait;
+  UnindexedStory& story = unindexed_stories_[watermark.story];
+  story.watermarks.push_back({partition, watermark, deadline});
+  story.notification_time = now;
 }
 
-// A slow call may replace a later watermark with an earlier one, which has the effect of a failed request.
 void TrimNotifier::index_watermarks() {
-  if (unindexed_watermarks_.empty()) return;
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  std::vector<StoryId> stories;
   CatalogRecords records;
-  for (const auto& [partition, stories] : unindexed_watermarks_) {
-    for (const auto& [story, watermark] : stories) {
-      if (CatalogRecordPointer record = tiers_.catalog.find_cached_record(story)) records[story] = std::move(record);
-    }
+  for (auto& [id, story] : unindexed_stories_) {
+    if (story.notification_time > now) continue;
+    story.notification_time = MonotonicTime::max();
+    stories.push_back(id);
+    if (CatalogRecordPointer record = tiers_.catalog.find_cached_record(id)) records[id] = std::move(record);
   }
-  notify_id_holders(tiers_, records, [this, watermarks = std::exchange(unindexed_watermarks_, {})] {
-    merge_watermarks(watermarks, unprotected_watermarks_);
+  if (stories.empty()) return;
+  notify_id_holders(tiers_, records, [this, stories](const IndexedTimes& times) {
+    for (const StoryId story : stories)
+      release_indexed_watermarks(story, times.contains(story) ? times.at(story) : Timestamp::max());
     protect_watermarks();
   });
+}
+
+void TrimNotifier::release_indexed_watermarks(StoryId story, Timestamp indexed_through) {
+  const auto entry = unindexed_stories_.find(story);
+  if (entry == unindexed_stories_.end()) return;
+  auto& [watermarks, notification_time] = entry->second;
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  auto end = watermarks.end();
+  while (end != watermarks.begin() && end[-1].watermark.published_through > indexed_through && end[-1].deadline > now)
+    --end;
+  for (auto released = watermarks.begin(); released != end; ++released)
+    unprotected_watermarks_[released->partition][story] = released->watermark;
+  watermarks.erase(watermarks.begin(), end);
+  notification_time = std::min(notification_time, now + kNotificationRetryDelay);
+  if (watermarks.empty()) unindexed_stories_.erase(entry);
 }
 
 void TrimNotifier::merge_watermarks(const Watermarks& source, Watermarks& target) {
