@@ -101,6 +101,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
+- [merged-file-placement](merged-file-placement.md): Why three mergers filled their disks, and how long repairs take under faults
 - [outdated-mirrors-and-backups](outdated-mirrors-and-backups.md): What a recovery and a backup may take on trust, and what the checks cost
 - [offline-commands](offline-commands.md): Recovery, replays, verification and backups that start from the catalog
 - [retired-stories](retired-stories.md): Deleted stories leave etcd, and listings outlive a compaction

@@ -5,7 +5,6 @@ The authors and a reviewer of the redesigns found these by reading their code. U
 | Case | Cause | Lead |
 |---|---|---|
 | `set-retention` fails far from etcd | It is conditional on a key that a nearer coordinator changes every second | Forward it to the writer of the running time |
-| 429 files lacked a second copy 120 s after a zone's wipe. Seen once, at a load average above 400 | Probably a backlog in `maintenance_policy.cc` behind etcd's timeouts. A starved repetition recovered in 46 s | Repeat the campaign's seed 7004 with zones, and trace the repairs |
 | Mixed ids slow a spool on a split story. 300 events took 1.1 s instead of 0.07 s | `SpoolBuffer` and `LogSender` use different writer ids | Give them one |
 | A path MTU above 1,600 bytes goes unnoticed | The reachability probe is no larger | Probe with the interface's MTU |
 

@@ -1,7 +1,7 @@
 #include "merger/files/file_replicator.h"
 
 #include "core/coverage.h"
-#include "metadata/placement.h"
+#include "merger/files/holder_choice.h"
 #include "runtime/concurrent_loop.h"
 #include "runtime/post_result.h"
 
@@ -72,9 +72,15 @@ void FileReplicator::discard_file(SegmentFileId file, const std::vector<DiskId>&
   local_files_.remove_file(file);
 }
 
-std::vector<NodeRecord> FileReplicator::choose_holders() const {
-  const std::vector<const NodeRecord*> mergers = directory_.list_available_mergers(MergerOperation::kStore);
-  const NodeRecordList holders = place_copies(directory_.get_failure_domain(), mergers, 2);
+bool FileReplicator::can_store_two_copies() const {
+  const NodeRecordList mergers = directory_.list_available_mergers(MergerOperation::kStore);
+  return place_copies(directory_.get_failure_domain(), mergers, 2).size() == 2;
+}
+
+std::vector<NodeRecord> FileReplicator::choose_holders() {
+  const NodeRecordList holders =
+      choose_file_holders(directory_.get_failure_domain(), directory_.list_available_mergers(MergerOperation::kStore),
+                          [this] { return context_.runtime.generate_random(); });
   if (holders.size() < 2) return {};
   return {*holders.front(), *holders.back()};
 }

@@ -22,7 +22,7 @@ class FileReplicator {
                  Archive& archive, UploadConfirmer& uploads)
       : context_(context), directory_(directory), local_files_(local_files), archive_(archive), uploads_(uploads) {}
 
-  bool can_store_two_copies() const { return !choose_holders().empty(); }
+  bool can_store_two_copies() const;
   bool can_store_file() const { return can_store_two_copies() || archive_.get_status(); }
 
   // On success the file is verified and fsynced on two machines, preferably including this one.
@@ -38,7 +38,7 @@ class FileReplicator {
   struct Transfer;
 
   // Returns two mergers on different machines, or none.
-  std::vector<NodeRecord> choose_holders() const;
+  std::vector<NodeRecord> choose_holders();
   void send_file(const std::shared_ptr<Transfer>& transfer, const std::vector<NodeRecord>& holders, Task on_done);
   void send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
                   const Task& on_done);

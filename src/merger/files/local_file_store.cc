@@ -16,6 +16,7 @@ constexpr size_t kCacheBytes = 32 * kMiB;
 constexpr size_t kCacheEntryOverheadBytes = 200;
 constexpr Duration kTableRetryDelay = 5s;
 constexpr Duration kTransferTimeout = 1min;
+constexpr Duration kPollInterval = 250ms;
 constexpr uint64_t kLowSpaceReserveMultiple = 4;
 
 PartialFile get_partial_file(const WriteFilePartRequest& request) { return {request.file, request.transfer_id}; }
@@ -37,7 +38,7 @@ LocalFileStore::LocalFileStore(const MergerContext& context, const MergerDirecto
       directory_(context.runtime.get_file_system(), context.data_directory + "/segments"),
       upload_directory_(context.runtime.get_file_system(), context.data_directory + "/uploads"),
       small_files_(kCacheBytes),
-      poll_timer_(context.runtime, 250ms, [this] { poll_disk(); }),
+      poll_timer_(context.runtime, kPollInterval, [this] { poll_disk(); }),
       read_pool_(context.runtime.create_worker_pool("segment-read", kDiskThreadCount)),
       write_pool_(context.runtime.create_worker_pool("segment-write", kDiskThreadCount)),
       verification_pool_(context.runtime.create_worker_pool("segment-verify", kDiskThreadCount)),
@@ -72,6 +73,12 @@ void LocalFileStore::mark_degraded(SegmentFileId file, std::string_view cause) {
 
 bool LocalFileStore::is_low_on_space() const {
   return available_bytes_ / kLowSpaceReserveMultiple < context_.options.disk_reserve_bytes;
+}
+
+// A pack frees its sources after the grace period. The margin is for its build and their deletion.
+bool LocalFileStore::is_filling_up() const {
+  const uint64_t usable_bytes = available_bytes_ - std::min(available_bytes_, context_.options.disk_reserve_bytes);
+  return static_cast<double>(usable_bytes) < write_bytes_per_second_ * (1.5 * context_.options.archive_grace / 1s);
 }
 
 Duration LocalFileStore::get_write_delay() const {
@@ -222,6 +229,7 @@ Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uin
                       context_.self.name, available_bytes_, context_.options.disk_reserve_bytes);
   }
   available_bytes_ -= size_bytes;
+  admitted_bytes_ += size_bytes;
   last_part_times_[get_partial_file(request)] = context_.get_monotonic_time();
   return {};
 }
@@ -278,6 +286,10 @@ void LocalFileStore::serve_ranges(const ReadFileRangesRequest& request, const Re
 }
 
 void LocalFileStore::poll_disk() {
+  // It is short compared with the margin of is_filling_up, so that a rising rate is seen in time.
+  const Duration window = std::clamp<Duration>(context_.options.archive_grace / 6, kPollInterval, 1min);
+  write_bytes_per_second_ = write_bytes_per_second_ * (1 - 1.0 * kPollInterval / window) +
+                            static_cast<double>(std::exchange(admitted_bytes_, 0)) / (1.0 * window / 1s);
   if (std::exchange(is_polling_disk_, true)) return;
   std::vector<PartialFile> abandoned_files;
   for (const auto& [file, last_part_time] : last_part_times_) {

@@ -47,6 +47,8 @@ class LocalFileStore {
   void mark_degraded(SegmentFileId file, std::string_view cause);
 
   bool is_low_on_space() const;
+  // Returns whether the recent rate of writes would use up the free space before a new pack could free any.
+  bool is_filling_up() const;
   // Returns the age of the oldest unfinished call of write_part, or zero.
   Duration get_write_delay() const;
 
@@ -92,6 +94,8 @@ class LocalFileStore {
   LruCache<SegmentFileId, std::string> small_files_;  // Their verified content.
   RequestCoalescer<SegmentFileId, std::string> small_file_reads_;
   uint64_t available_bytes_ = UINT64_MAX;
+  uint64_t admitted_bytes_ = 0;        // Since the last poll of the disk.
+  double write_bytes_per_second_ = 0;  // A moving average.
   bool is_polling_disk_ = false;
   PeriodicTimer poll_timer_;
   std::unique_ptr<WorkerPool> read_pool_;

@@ -48,6 +48,10 @@ MaintenanceBatch MaintenancePolicy::select_batch() const {
   sort_by_age(files);
 
   if (const Files due = select_for_rewrite(files); !due.empty()) return make_batch(due, true);
+  // A second holder that needs space reports its files itself, and so learns first that they are packed.
+  for (const auto& [id, file] : tiers_.local_files.get_files()) {
+    if (file.is_overdue && file.is_review_due && file.retry_at <= now && !is_responsible(file)) files.push_back(&file);
+  }
   const auto needs_review = [&](const LocalFile& file) {
     return file.is_review_due || now - file.reviewed_at >= tiers_.options.collect_interval;
   };
@@ -57,14 +61,28 @@ MaintenanceBatch MaintenancePolicy::select_batch() const {
 std::vector<SegmentFileId> MaintenancePolicy::list_overdue_files() const {
   std::vector<SegmentFileId> files;
   if (!tiers_.archive.is_configured() || !tiers_.directory.is_live(tiers_.self.disk)) return files;
-  const Timestamp due_through =
-      tiers_.local_files.is_low_on_space() ? Timestamp::max() : tiers_.clock.get_time() - tiers_.options.archive_after;
+  const Timestamp due_through = get_due_through();
+  const bool needs_all_files = needs_space();
   const bool can_repair = tiers_.replicator.can_store_two_copies();
   for (const auto& [id, file] : tiers_.local_files.get_files()) {
     const bool lacks_repair = (!can_repair || file.was_move_attempted) && needs_repair(file);
-    if ((file.table.merged_at <= due_through || lacks_repair) && is_responsible(file)) files.push_back(id);
+    if ((file.table.merged_at <= due_through || lacks_repair) && (needs_all_files || is_responsible(file)))
+      files.push_back(id);
   }
   return files;
+}
+
+bool MaintenancePolicy::needs_space() const {
+  return tiers_.local_files.is_low_on_space() || tiers_.local_files.is_filling_up();
+}
+
+// A filling disk keeps a minimum age, or each merge of each story would become a pack of its own.
+Timestamp MaintenancePolicy::get_due_through() const {
+  if (tiers_.local_files.is_low_on_space()) return Timestamp::max();
+  const MergerOptions& options = tiers_.options;
+  return tiers_.clock.get_time() - (tiers_.local_files.is_filling_up()
+                                        ? std::min(options.archive_after, options.archive_grace / 4)
+                                        : options.archive_after);
 }
 
 // The first live holder maintains a file, and so does a holder that knows of damage.
@@ -89,6 +107,7 @@ MaintenancePolicy::Files MaintenancePolicy::select_for_rewrite(const Files& file
   if (degraded.empty()) {
     if (!tiers_.archive.is_configured() || tiers_.archive.find_problem()) return select_for_compaction(files);
     // A compaction would prevent the publication of a pack that has the same sources.
+    if (needs_space()) return {};
     const Timestamp packed_through =
         tiers_.clock.get_time() - tiers_.options.archive_after + 2 * tiers_.options.get_pack_lookahead();
     return select_for_compaction(

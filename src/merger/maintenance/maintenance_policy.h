@@ -28,6 +28,9 @@ class MaintenancePolicy {
  private:
   using Files = std::vector<const LocalFile*>;  // The oldest is first.
 
+  bool needs_space() const;
+  // Returns the time through which merged files are due for the archive.
+  Timestamp get_due_through() const;
   bool is_responsible(const LocalFile& file) const;
   Files select_for_rewrite(const Files& files) const;
   Files select_for_compaction(const Files& files) const;

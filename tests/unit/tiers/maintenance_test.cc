@@ -183,6 +183,33 @@ TEST_F(Repair, ReadsEachSmallFileOnceForAllOfItsSegments) {
   expect_all_events();
 }
 
+// A failed request to etcd repeats its batch, and leaves an unpublished copy that needs a review too.
+TEST_F(Repair, FinishesWhileRequestsToEtcdAreSlowAndFail) {
+  scenario_.has_archive = false;
+  scenario_.merger_count = 4;
+  start_cluster();
+  std::list<StoryWriter> writers;
+  for (size_t index = 0; index < 10; ++index)
+    writers.emplace_back(*session_, fmt::format("project/story-{}", index), StoryWriterOptions{});
+  const auto run_load = [&] {
+    for (StoryWriter& writer : writers) writer.append_event({"payload"}, [](const AppendResult&) {});
+    append_events(1);
+    simulator_.run_for(1s);
+  };
+  for (int round = 0; round < 30; ++round) run_load();
+  simulator_.get_metadata().get_faults() = {
+      .latency = {100ms, 700ms}, .error_probability = 0.1, .lost_reply_probability = 0.1};
+  const DiskId lost_disk = get_catalog_record().extents.front().holders.front();
+  for (Host* merger : list_mergers()) {
+    const std::string record = simulator_.get_metadata().get_key(make_node_key(merger->get_name()))->value;
+    if (deserialize_versioned<NodeRecord>(record)->disk != lost_disk) continue;
+    merger->machine.kill_processes();
+    merger->machine.get_disk().wipe();
+  }
+  for (int round = 0; round < 60; ++round) run_load();
+  for (const Extent& extent : get_catalog_record().extents) EXPECT_EQ(std::ranges::count(extent.holders, lost_disk), 0);
+}
+
 TEST_F(Repair, ScrubbingReplacesAFlippedBit) {
   options_.scrub_interval = 5s;
   interleave_events();

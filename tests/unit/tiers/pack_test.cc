@@ -211,6 +211,26 @@ TEST_F(Packs, MergersBelowTheirDiskReserveStillArchive) {
   expect_all_events(Tier::kArchive);
 }
 
+// The merger holds only second copies, and its disk has room for 50 s of them.
+TEST_F(Packs, AFillingDiskIsFreedBeforeItIsFull) {
+  options_.archive_after = 1h;
+  options_.archive_grace = 20s;
+  options_.collect_interval = 1min;
+  options_.disk_reserve_bytes = 64 * kKiB;
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  list_holders().at(list_holders().front() == &find_owner() ? 1 : 0)->machine.get_disk().get_faults().capacity_bytes =
+      50 * 256 * kKiB;
+  const uint64_t initial_count = get_coverage_counts().at("merger.disk_full");
+  for (int round = 0; round < 120; ++round) {
+    append_events(16, 16 * kKiB, false);
+    simulator_.run_for(1s);
+  }
+  EXPECT_EQ(get_coverage_counts().at("merger.disk_full"), initial_count);
+  expect_all_events();
+}
+
 TEST_F(Packs, ALongStayInTheMergedTierDoesNotLetCompactionsRejectThePacks) {
   options_.archive_after = 30min;
   options_.archive_grace = 2min;
