@@ -1,4 +1,4 @@
-// Requests about the mirrors of the metadata on the nodes' disks.
+// Requests about the mirrors of the metadata on the nodes' disks and in the archive.
 #pragma once
 
 #include <map>
@@ -20,6 +20,18 @@ struct WaitForMirrorRequest {
   IncarnationId incarnation;  // A node with another one refuses, because it may run on another machine.
 
   STORYLOG_FIELDS((1, revision), (2, is_urgent), (3, incarnation))
+};
+
+struct GetArchiveMirrorStateReply {
+  bool is_loading = false;  // The mirror of this merger, or of a live one that precedes it, is listing etcd.
+
+  STORYLOG_FIELDS((1, is_loading))
+};
+
+// Asks a merger that does not report is_metadata_mirrored whether a standby should wait for it.
+struct GetArchiveMirrorStateRequest {
+  static constexpr MethodId kMethod = 260;
+  using Reply = GetArchiveMirrorStateReply;
 };
 
 struct ReadMirroredCatalogReply {

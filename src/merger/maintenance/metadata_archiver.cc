@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "metadata/records.h"
 #include "schema/merger_messages.h"
+#include "schema/mirror_messages.h"
 
 namespace storylog {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kMaxMirrorLag = 2s;
 // For each preceding live merger. It exceeds kPollInterval, so that a takeover is reported before the next one is due.
 constexpr Duration kTakeoverDelay = 3s;
 constexpr Duration kMinReportedLag = 10s;
+constexpr Duration kMaxLoadDuration = 10min;
+constexpr Duration kMaxStoreSilence = 5s;  // A merger that etcd does not answer cannot be loading.
 
 struct FailedProbe {
   std::string key;
@@ -63,6 +66,10 @@ MetadataArchiver::MetadataArchiver(Tiers& tiers)
                update_mirror();
              }),
       worker_(tiers.runtime.create_worker_pool("takeover-check", 1)) {
+  tiers.server.register_handler<GetArchiveMirrorStateRequest>(
+      [this](GetArchiveMirrorStateRequest, const Responder<GetArchiveMirrorStateReply>& responder) {
+        responder.send_reply({is_predecessor_loading_ || is_loading()});
+      });
   tiers.health->add_check([this](Problems& problems) {
     if (mirror_) mirror_->report_problems(problems);
     if (tiers_.get_monotonic_time() - lag_start_time_ < kMinReportedLag) return;
@@ -80,6 +87,12 @@ bool MetadataArchiver::is_metadata_mirrored() const {
   return is_mirrored_by_predecessor_ || tiers_.get_monotonic_time() < current_until_;
 }
 
+bool MetadataArchiver::is_loading() const {
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  return mirror_ && mirror_->is_loading() && tiers_.archive.get_status() && now < load_deadline_ &&
+         now < store_reply_time_ + kMaxStoreSilence;
+}
+
 void MetadataArchiver::poll_predecessor() {
   if (!tiers_.archive.is_configured() || tiers_.get_monotonic_time() < next_poll_time_) return;
   next_poll_time_ = MonotonicTime::max();
@@ -92,17 +105,23 @@ void MetadataArchiver::poll_predecessor() {
     takeover_delay += kTakeoverDelay;
   }
   if (predecessor == nullptr || !tiers_.directory.is_live(tiers_.self.disk)) {
-    is_mirrored_by_predecessor_ = is_standby_active_ = false;
+    is_mirrored_by_predecessor_ = is_predecessor_loading_ = is_standby_active_ = false;
     standby_start_time_ = tiers_.get_monotonic_time();
     return check_mirror_progress(Duration::max());
   }
-  const auto on_reply = [this, takeover_delay](const Result<MergerStatus>& status) {
+  const auto on_state = [this, takeover_delay](const Result<GetArchiveMirrorStateReply>& state) {
+    is_predecessor_loading_ = state && state->is_loading;
+    if (is_predecessor_loading_) standby_start_time_ = tiers_.get_monotonic_time();
+    check_mirror_progress(takeover_delay);
+  };
+  const auto on_reply = [this, on_state, address = predecessor->address](const Result<MergerStatus>& status) {
     is_mirrored_by_predecessor_ = status && status->is_metadata_mirrored;
     if (is_mirrored_by_predecessor_) {
       is_standby_active_ = false;
       standby_start_time_ = tiers_.get_monotonic_time();
     }
-    check_mirror_progress(takeover_delay);
+    if (!status || is_mirrored_by_predecessor_) return on_state(GetArchiveMirrorStateReply());
+    tiers_.get_rpc_client().call(address, GetArchiveMirrorStateRequest{}, kPollInterval, on_state);
   };
   tiers_.get_rpc_client().call(predecessor->address, GetMergerStatusRequest{}, kPollInterval, on_reply);
 }
@@ -121,6 +140,7 @@ void MetadataArchiver::check_mirror_progress(Duration takeover_delay) {
       standby_start_time_ = now;
       return;
     }
+    store_reply_time_ = now;
     if (now - standby_start_time_ >= takeover_delay && !std::exchange(is_standby_active_, true))
       STORYLOG_LOG(kInfo,
                    "mirroring the metadata to the archive, because no preceding merger reports a current mirror");
@@ -178,6 +198,7 @@ void MetadataArchiver::update_mirror() {
   if (is_responsible() && !mirror_) {
     has_lost_object_ = false;
     failure_counts_.clear();
+    load_deadline_ = tiers_.get_monotonic_time() + kMaxLoadDuration;
     mirror_.emplace(tiers_.runtime, tiers_.metadata, *tiers_.archive_store,
                     make_mirror_timing(tiers_.options.archive_grace));
   }

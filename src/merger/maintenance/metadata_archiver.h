@@ -15,7 +15,8 @@ namespace storylog {
 // The mirror starts over with a snapshot within seconds if the archive loses one of its objects.
 //
 // A live merger may lack etcd or the archive, so each other merger polls its predecessor among the live mergers, and
-// mirrors too while that one does not report is_metadata_mirrored.
+// mirrors too while that one does not report is_metadata_mirrored. It waits for one that is loading, because a second
+// listing of a large etcd would only delay the first.
 //
 // It also ends the process if a recovery in which this merger took no part has taken over the archive.
 class MetadataArchiver {
@@ -28,6 +29,7 @@ class MetadataArchiver {
   bool is_metadata_mirrored() const;
 
  private:
+  bool is_loading() const;
   void poll_predecessor();
   void check_mirror_progress(Duration takeover_delay);
   void update_mirror();
@@ -45,11 +47,14 @@ class MetadataArchiver {
   std::string failed_key_;                        // Of the last pass.
   bool has_lost_object_ = false;
   bool is_mirrored_by_predecessor_ = false;
+  bool is_predecessor_loading_ = false;
   bool is_standby_active_ = false;
   MonotonicTime next_poll_time_;      // The maximum while a poll is pending.
   MonotonicTime standby_start_time_;  // From which the takeover delay counts.
   MonotonicTime lag_start_time_;      // When `mirror_` was last current, or not required.
   MonotonicTime current_until_;       // Until when `mirror_` counts as current.
+  MonotonicTime load_deadline_;       // Until when `mirror_` may count as loading.
+  MonotonicTime store_reply_time_;    // Of the last successful check.
   Revision expected_revision_;        // Read from etcd by the previous check.
   PeriodicTimer timer_;
   std::unique_ptr<WorkerPool> worker_;

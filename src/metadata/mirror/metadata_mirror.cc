@@ -129,9 +129,13 @@ void MetadataMirror::replace_copy(MirrorObject snapshot) {
   for (const auto& [key, value] : pending_.values) on_value_(key, value);
 }
 
-void MetadataMirror::handle_listing(const KeyListing& listing) { replace_copy(make_snapshot(listing)); }
+void MetadataMirror::handle_listing(const KeyListing& listing) {
+  has_read_store_ = true;
+  replace_copy(make_snapshot(listing));
+}
 
 void MetadataMirror::handle_changes(const std::vector<KeyChange>& changes) {
+  has_read_store_ = true;
   for (const KeyChange& change : changes) {
     pending_.position.revision = change.revision;
     const KeyClass key_class = classify_key(change.key);

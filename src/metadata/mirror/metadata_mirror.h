@@ -48,6 +48,9 @@ class MetadataMirror {
   // `max_write_duration`.
   bool is_current(Revision revision, Duration max_write_duration) const;
 
+  // Returns whether it waits for its first listing of the store, or for the first change after a resumed copy.
+  bool is_loading() const { return watcher_ && !has_read_store_; }
+
   void report_problems(Problems& problems) const {
     if (!status_) problems.push_back("cannot save a copy of the metadata: " + status_.error().message);
   }
@@ -87,6 +90,7 @@ class MetadataMirror {
   MirrorObject pending_;                     // What the watch has reported since the start of the last write.
   std::optional<MonotonicTime> write_time_;  // Set while `pending_` has content.
   MonotonicTime write_start_time_;
+  bool has_read_store_ = false;
   bool is_writing_ = false;
   bool is_writing_snapshot_ = false;
   bool is_deleting_ = false;

@@ -201,7 +201,8 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
 // start the same listing, delay theirs, and keep a copy of the metadata in its memory from then on.
 bool MirroredStore::may_be_loading(const NodeRecord& node) const {
   return node.role == NodeRole::kCoordinator && slow_mirrors_.contains(node.disk) &&
-         runtime_.get_monotonic_time() < load_deadline_.value_or(start_time_ + kMaxLoadDuration);
+         runtime_.get_monotonic_time() <
+             std::max(listing_deadline_, load_deadline_.value_or(start_time_ + kMaxLoadDuration));
 }
 
 // This node has its copy, so the only other mirror that was asked should follow soon.
@@ -249,12 +250,15 @@ void MirroredStore::get_keys(const std::vector<std::string>& keys, Callback<KeyL
 
 void MirroredStore::list_keys(const std::string& prefix, Callback<KeyListing> callback) {
   if (is_exempt(prefix)) return store_.list_keys(prefix, std::move(callback));
-  store_.list_keys(prefix, [this, callback = std::move(callback)](Result<KeyListing> listing) {
+  store_.list_keys(prefix, [this, start_time = runtime_.get_monotonic_time(),
+                            callback = std::move(callback)](Result<KeyListing> listing) {
     // The listing's own revision may be that of another cluster in the same etcd, which no mirror reaches.
     const bool has_entries = listing && !listing->entries.empty();
     const Revision revision =
         has_entries ? std::ranges::max_element(listing->entries, {}, &KeyValue::revision)->revision : Revision();
     const size_t retry_count = has_entries ? listing->entries.size() / kKeysPerRetry : 0;
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (retry_count > 0) listing_deadline_ = std::max(listing_deadline_, now + (now - start_time));
     deliver_when_protected(revision, std::move(listing), callback, retry_count);
   });
 }

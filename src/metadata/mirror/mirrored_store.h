@@ -60,6 +60,8 @@ class MirroredStore final : public MetadataStore {
   std::set<DiskId> failed_mirrors_;  // Their last request failed or is late, so a further candidate is asked too.
   std::set<DiskId> slow_mirrors_;    // Their last request timed out.
   const MonotonicTime start_time_ = runtime_.get_monotonic_time();
+  MonotonicTime
+      listing_deadline_;  // Until then, the other coordinators may be busy with a listing like its last large one.
   std::optional<MonotonicTime> load_deadline_;  // Set by the first reply of this node's mirror.
 };
 

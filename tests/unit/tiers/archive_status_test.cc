@@ -110,6 +110,23 @@ TEST_F(MirrorTakeover, TheThirdMergerMirrorsWhileTheWritesOfTwoHang) {
   EXPECT_FALSE(load_mirror(store_)->value().is_truncated);
 }
 
+// A silent watch after a restart looks like a long listing: etcd answers, and the mirror has received nothing.
+TEST_F(MirrorTakeover, NoOtherMergerMirrorsWhileTheFirstIsLoading) {
+  start_and_archive_events();
+  Host& merger = *list_mergers().front();
+  simulator_.get_metadata().suspend_watches(merger.get_name());
+  merger.process->kill();
+  merger.restart_time = simulator_.get_time();
+  const auto get_mirrored_revision = [this] { return load_mirror(store_)->value().position.revision; };
+  simulator_.run_for(10s);
+  const Revision revision = get_mirrored_revision();
+  simulator_.run_for(1min);
+  EXPECT_EQ(get_mirrored_revision(), revision);
+  EXPECT_THAT(fetch_problems(), Contains(HasSubstr("has not kept the archive's copy")));
+  simulator_.run_for(10min);
+  EXPECT_GT(get_mirrored_revision(), revision);
+}
+
 TEST_F(ArchiveStatus, StatusReportsFailingWrites) {
   start_and_archive_events();
   store_.set_full(true);

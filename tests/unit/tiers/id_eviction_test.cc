@@ -105,6 +105,24 @@ TEST_F(IdEviction, FindsEveryIdWhileNoDownloadIsPossible) {
   EXPECT_EQ(count_local_files(".ids"), 0);
 }
 
+TEST_F(IdEviction, FindsIdsThatOverflowFarFromTheirHomeBlock) {
+  std::vector<size_t> numbers;
+  std::vector<std::string> operation_ids;
+  for (size_t number = 0; numbers.size() < 2000; ++number) {
+    std::string operation_id = fmt::format("id-{}", number);
+    if (make_id_key(compute_id_fingerprint(operation_id)) >> 58 != 0) continue;
+    numbers.push_back(number);
+    operation_ids.push_back(std::move(operation_id));
+  }
+  start_cluster();
+  for (const AppendResult& result : append_ids(operation_ids)) timestamps_[result->operation_id] = result->timestamp;
+  archive_range(numbers.front(), 1);
+  wait_until_evicted();
+  make_packs_unreadable();
+  fill_merger_disks();
+  for (size_t index = 0; index < numbers.size(); index += 20) append_range(numbers[index], 1);
+}
+
 TEST_F(IdEviction, KeepsTheFilesOfAStoryThatIsOnlySearched) {
   start_cluster();
   archive_range(0, 50);
