@@ -147,6 +147,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [event-loop](event-loop.md): epoll instead of Boost.Asio
 - [serialization](serialization.md): Message encoding and field numbers
 - [cluster-version](cluster-version.md): One version and one gate for rolling upgrades
+- [rolling-upgrades](rolling-upgrades.md): The test of an upgrade, the graceful stop, and the frozen client protocol
 - [retries-and-callbacks](retries-and-callbacks.md): One mechanism for retries, and one rule for callbacks
 - [shared-requests](shared-requests.md): One request coalescer and one cache
 - [simplification](simplification.md): What removing duplicate mechanisms cost and gained

@@ -109,8 +109,8 @@ void SimulatedCluster::start_process(Host& host) {
   const auto open_archive = [this](ClusterId) {
     return scenario_.has_archive ? &simulator_.get_object_store() : nullptr;
   };
-  process.emplace<Node>(process, process.get_metadata(), open_archive, std::move(options))
-      .guard_metadata(process.get_metadata(), [&process] {
+  host.node = &process.emplace<Node>(process, process.get_metadata(), open_archive, std::move(options));
+  host.node->guard_metadata(process.get_metadata(), [&process] {
         process.terminate_process({ErrorCode::kUnavailable, "restart"});
       });
 }

@@ -7,6 +7,10 @@
 
 #include "simulation/harness/simulated_client.h"
 
+namespace storylog {
+class Node;
+}
+
 namespace storylog::simulation {
 
 enum class DiskDamage {
@@ -28,6 +32,7 @@ struct Host {
   bool may_terminate = false;         // A fault justifies a call of terminate_process.
   DiskDamage disk_damage = DiskDamage::kNone;
   DiskFaults healthy_disk = machine.get_disk().get_faults();
+  Node* node = nullptr;  // Like `client`.
 
   const std::string& get_name() const { return machine.get_name(); }
   // Returns the name of what may fail as a whole.
