@@ -111,8 +111,8 @@ void SimulatedCluster::start_process(Host& host) {
   };
   host.node = &process.emplace<Node>(process, process.get_metadata(), open_archive, std::move(options));
   host.node->guard_metadata(process.get_metadata(), [&process] {
-        process.terminate_process({ErrorCode::kUnavailable, "restart"});
-      });
+    process.terminate_process({ErrorCode::kUnavailable, "restart"});
+  });
 }
 
 }  // namespace storylog::simulation
