@@ -56,4 +56,5 @@ Fuzzing found that a member with an empty name escaped normalization: the scanne
 Decoding a line of 330 bytes took 0.4 us without fields, 1.0 us with two ids, and 2.7 us with an RFC 3339 time too, which `std::regex` parsed.
 With a direct parser, the last case takes 1.2 us. Both parsers gave the same results and messages for two million mutated times.
 
-`bench/run_log_tools.py` measured the rest, with one request at a time on a local cluster.
+The manual has the [times of whole requests](../docs/user/log-tools.md#speed). They come from a machine with a load of 45 to 85 on 32 cores, so only the
+CPU times are reliable. A coordinator has one thread for appends, which at 3 to 8 us a record limits it to about 130,000 to 300,000 records a second.

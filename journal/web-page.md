@@ -39,4 +39,5 @@ Paging has a similar trap. `end` is exclusive and events may share a timestamp, 
 
 ## Speed
 
-`bench/run_web_page.py`, in milliseconds until the frame after the last request.
+The manual has the [times of the views](../docs/user/web-page.md#speed). In a first visit with 3 million events, the summary by kind took 0.2 s, that by run 1.4 s,
+and the five charts' replays 0.5 s. In the second, the summaries took 20 and 75 ms, and the replays 0.3 to 0.45 s. The claims load beside the charts, in 0.15 s.
