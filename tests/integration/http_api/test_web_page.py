@@ -106,7 +106,8 @@ def test_chart_marks_complete_through(browser, api):
         const x = Math.floor(chart.scales.x.getPixelForValue(arguments[0]));
         return [x, x - 20].map(x => [...chart.ctx.getImageData(x, chart.chartArea.top + 30, 1, 1).data]);
     """
-    mark_pixel, other_pixel = browser.run_script(script, end_ns / 1e6)
+    # The page rounds times down to microseconds, one of which can be wider than a pixel here.
+    mark_pixel, other_pixel = browser.run_script(script, end_ns // 1000 / 1000)
     assert mark_pixel == [0x2C, 0xA0, 0x5A, 255] != other_pixel
     assert [point[:2] for point in browser.read_chart("loss")["run"]] == [
         [pytest.approx(parse_time_ns(event["timestamp"]) / 1e6, abs=0.01), loss]
