@@ -44,7 +44,7 @@ TEST_F(GracefulStopTest, FollowerDoesNotWaitForAHedge) {
   }
   simulator.run_for(1s);
   EXPECT_EQ(read_count, append_times.size());
-  EXPECT_LT(max_delay, 80ms);
+  EXPECT_LT(max_delay, 50ms);
 }
 
 }  // namespace

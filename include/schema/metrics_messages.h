@@ -1,2 +1,0 @@
-// Forwards the former path until no branch uses it.
-#include "schema/protocol/metrics_messages.h"
