@@ -1,5 +1,6 @@
 """A local cluster in three failure domains, whose stories were created long ago and have a generated history."""
 
+import collections
 import contextlib
 import os
 import subprocess
@@ -119,8 +120,8 @@ class HistoryCluster:
                 TIMEOUT_SECONDS,
             )
 
-    def wait_until_indexed(self) -> None:
-        """Returns once two mergers have each story's id files from the start to the end of the history."""
+    def wait_until_indexed(self, holder_count: int = 2) -> None:
+        """Returns once that many mergers have each story's id files from the start to the end of the history."""
 
         def count_complete_indexes() -> int:
             ends: dict[tuple[str, str], int] = {}
@@ -131,9 +132,10 @@ class HistoryCluster:
                         story, _, _, start, end, *_ = name.split("-")
                         if int(start, 16) <= ends.get((merger, story), 0):
                             ends[merger, story] = max(ends.get((merger, story), 0), int(end, 16))
-            return sum(end >= self.end_time_ns for end in ends.values())
+            counts = collections.Counter(story for (_, story), end in ends.items() if end >= self.end_time_ns)
+            return sum(count >= holder_count for count in counts.values())
 
-        wait_until(lambda: count_complete_indexes() >= 2 * len(self.story_paths), TIMEOUT_SECONDS)
+        wait_until(lambda: count_complete_indexes() >= len(self.story_paths), TIMEOUT_SECONDS)
 
     def list_id_files(self, merger: str) -> list[Path]:
         return list((self.nodes.directory / merger).glob("ids-v2/*.ids"))

@@ -158,7 +158,7 @@ def check_evicted_index(cluster: HistoryCluster, arguments: argparse.Namespace) 
     start_time = time.monotonic()
     figures = measure_appends(cluster, arguments.s3_delay_seconds, first_events, [])
     cluster.s3.start_interval(arguments.s3_delay_seconds)
-    cluster.wait_until_indexed()
+    cluster.wait_until_indexed(holder_count=1)
     figures["download_seconds"] = time.monotonic() - start_time
     figures["copied_mib"] = sum(map(cluster.get_index_bytes, cluster.list_merger_names())) / 2**20
     cluster.s3.start_interval(0)

@@ -4,6 +4,7 @@
 #include <charconv>
 
 #include "core/format.h"
+#include "storage/object_keys.h"
 
 namespace storylog {
 namespace {
@@ -26,8 +27,9 @@ uint64_t count_id_objects(const IdFile& id_file) {
 std::vector<ArchivedIdFile> group_id_objects(const std::vector<ObjectInfo>& objects) {
   std::vector<ArchivedIdFile> files;
   uint64_t intact_count = 0;
-  for (const auto& [key, size_bytes] : objects) {
-    const std::string_view name = std::string_view(key).substr(key.rfind('/') + 1);
+  for (const ObjectInfo& object : objects) {
+    const std::string_view key = get_final_key(object.key);
+    const std::string_view name = key.substr(key.rfind('/') + 1);
     const size_t stem_size = name.rfind('.');
     if (stem_size == std::string_view::npos) continue;
     const IdFilePointer id_file = parse_id_file_stem(name.substr(0, stem_size), /*is_evicted=*/true);
@@ -40,8 +42,8 @@ std::vector<ArchivedIdFile> group_id_objects(const std::vector<ObjectInfo>& obje
       intact_count = 0;
     }
     const IdBlockRange part = make_id_block_range(*id_file, part_index * kBlocksPerIdObject, kBlocksPerIdObject);
-    if (size_bytes == part.block_count * kIdBlockBytes) ++intact_count;
-    files.back().keys.push_back(key);
+    if (key == object.key && object.size_bytes == part.block_count * kIdBlockBytes) ++intact_count;
+    files.back().keys.push_back(object.key);
     files.back().is_complete = intact_count == count_id_objects(*id_file);
   }
   return files;

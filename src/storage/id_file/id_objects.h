@@ -20,7 +20,7 @@ uint64_t count_id_objects(const IdFile& id_file);
 
 struct ArchivedIdFile {
   IdFilePointer id_file;          // It is_evicted.
-  std::vector<std::string> keys;  // Of all its listed objects.
+  std::vector<std::string> keys;  // Of all its listed objects, also those of interrupted puts.
   bool is_complete = false;       // Each part is listed with its size.
 };
 

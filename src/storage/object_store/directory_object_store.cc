@@ -150,12 +150,13 @@ class DirectoryObjectStore final : public ObjectStore {
     return objects;
   }
 
-  // Each story has a directory of packs for each day, which would slow down the listings forever. The directories of
-  // shorter keys are few, and stay.
+  // Each story has a directory of packs for each day and one of id files, which would slow down the listings forever.
+  // The directories of other keys are few, and stay.
   void remove_empty_directories(const std::string& key) {
-    if (std::ranges::count(key, '/') < 3) return;
+    const bool is_nested = std::ranges::count(key, '/') >= 3;
+    if (!is_nested && !key.starts_with("ids/")) return;
     const std::string directory = get_parent_path(get_path(key));
-    if (file_system_.remove_file(directory + '/'))
+    if (file_system_.remove_file(directory + '/') && is_nested)
       std::ignore = file_system_.remove_file(get_parent_path(directory) + '/');
   }
 

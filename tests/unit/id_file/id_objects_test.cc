@@ -32,10 +32,18 @@ TEST(IdObjects, FileIsCompleteOnlyWithEveryPartAtItsSize) {
   EXPECT_TRUE(group_id_objects(list_objects(0, 10, 1, 0)).at(0).is_complete);
 }
 
+TEST(IdObjects, TemporaryObjectBelongsToItsFileButDoesNotCompleteIt) {
+  std::vector<ObjectInfo> objects = list_objects(0, 10, 1);
+  objects.front().key += ".00000000000000ab.tmp";
+  const ArchivedIdFile file = group_id_objects(objects).at(0);
+  EXPECT_FALSE(file.is_complete);
+  EXPECT_THAT(file.keys, testing::ElementsAre(objects.front().key));
+}
+
 TEST(IdObjects, IgnoresOtherKeys) {
   const std::string key = list_objects(0, 10, 1).at(0).key;
   const std::string name = key.substr(key.rfind('/'));
-  EXPECT_THAT(group_id_objects({{"ids/"}, {"ids/5/."}, {"ids/0000000000000006" + name}, {key + "0"}, {key + ".tmp"}}),
+  EXPECT_THAT(group_id_objects({{"ids/"}, {"ids/5/."}, {"ids/0000000000000006" + name}, {key + "0"}, {key + ".copy"}}),
               testing::IsEmpty());
 }
 

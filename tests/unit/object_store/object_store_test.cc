@@ -73,6 +73,14 @@ TEST_P(ObjectStoreContract, ListsEachSubdirectoryOnce) {
   EXPECT_TRUE(store_->list_subdirectories("absent/")->empty());
 }
 
+TEST_P(ObjectStoreContract, DeletionLeavesNoDirectoryOfIdFiles) {
+  ASSERT_TRUE(store_->put_object("ids/story/file", "content"));
+  ASSERT_TRUE(store_->delete_object("ids/story/file"));
+  const Result<std::vector<std::string>> names = store_->list_subdirectories("ids/");
+  ASSERT_TRUE(names);
+  EXPECT_TRUE(names->empty());
+}
+
 TEST_P(ObjectStoreContract, PutsSucceedWhileDeletionsEmptyTheirDirectory) {
   const auto put_and_delete = [this](const std::string& key) {
     for (int round = 0; round < 50; ++round) {
