@@ -131,6 +131,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [process-exit](process-exit.md): Flushing writers at exit and on signals
 - [json-output](json-output.md): Replays as JSON on several threads
 - [http-api](http-api.md): Rights, statuses and speed of the HTTP API
+- [log-tools](log-tools.md): Plain JSON Lines and OTLP, and ids that tell a retry from an equal record
+- [web-page](web-page.md): The page of runs: its chart library, what it reads, and why the tail polls
 - [name-resolution](name-resolution.md): Several addresses, and a silent name server
 - [packages-and-payloads](packages-and-payloads.md): Portable packages, NaN and export columns
 
@@ -148,6 +150,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [event-loop](event-loop.md): epoll instead of Boost.Asio
 - [serialization](serialization.md): Message encoding and field numbers
 - [cluster-version](cluster-version.md): One version and one gate for rolling upgrades
+- [rolling-upgrades](rolling-upgrades.md): The test of an upgrade, the graceful stop, and the frozen client protocol
 - [retries-and-callbacks](retries-and-callbacks.md): One mechanism for retries, and one rule for callbacks
 - [shared-requests](shared-requests.md): One request coalescer and one cache
 - [simplification](simplification.md): What removing duplicate mechanisms cost and gained
@@ -173,6 +176,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
 - [campaign-start](campaign-start.md): The campaign start at full size
+- [where-the-time-goes](where-the-time-goes.md): The time of an event and of a machine at full size, beside the limit
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
 
 ## Bugs

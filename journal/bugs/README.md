@@ -7,9 +7,7 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
-- [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
 ## Expiry and id reuse
@@ -72,6 +70,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [recovery-frees-claims](recovery-frees-claims.md): A recovery freed the claims of a split story
 - [recovery-gap-frees-claims](recovery-gap-frees-claims.md): A gap in a recovered catalog freed claims
 - [release-by-command-reported-as-loss](release-by-command-reported-as-loss.md): `storylog run` reports its command's release as a lost lease
+- [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
 - [renewal-needs-merger-after-accept-loss](renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded
@@ -335,6 +334,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
+- [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 
 ## Interfaces, administration and tests
 
