@@ -50,6 +50,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
+- [lagging-id-holders](lagging-id-holders.md): Why keepers trim only what a holder has indexed
 - [expiring-ids](expiring-ids.md): Ids that expire during a call
 - [id-floor](id-floor.md): Servers report which ids may have been reused, so no replay has one twice
 - [leases](leases.md): Leases and conditional claims without server state
