@@ -47,7 +47,8 @@ struct IndexProgress {
       const auto& [slice, record] = request.slices[index];
       Timestamp& highest = indexed_through[slice];
       // A merger of an earlier version sends no times.
-      if (reply) highest = std::max(highest, index < indexed_times.size() ? indexed_times[index] : record.merged_through);
+      if (reply)
+        highest = std::max(highest, index < indexed_times.size() ? indexed_times[index] : record.merged_through);
     }
   }
 };
@@ -113,10 +114,11 @@ std::vector<IdSlice> list_id_slices(StoryId story, uint8_t bit_count) {
 void notify_id_holders(Tiers& tiers, const std::vector<IdSlice>& slices, const CatalogRecords& records,
                        const std::function<void(const IndexIdsReply&)>& callback) {
   send_notifications(tiers, slices, records, ExtentSelection::kMerged,
- [callback](const IndexProgress& progress) { callback(progress.total); });
+                     [callback](const IndexProgress& progress) { callback(progress.total); });
 }
 
-void notify_id_holders(Tiers& tiers, const CatalogRecords& records, const std::function<void(const IndexedTimes&)>& callback) {
+void notify_id_holders(Tiers& tiers, const CatalogRecords& records,
+                       const std::function<void(const IndexedTimes&)>& callback) {
   const auto on_progress = [callback](const IndexProgress& progress) {
     IndexedTimes times;
     for (const auto& [slice, indexed_through] : progress.indexed_through) {

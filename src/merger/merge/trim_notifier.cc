@@ -7,7 +7,8 @@
 namespace storylog {
 namespace {
 
-// A keeper holds the published events and their ids in the meantime, so an index that is being rebuilt must not fill it.
+// A keeper holds the published events and their ids in the meantime, so an index that is being rebuilt must not fill
+// it.
 constexpr Duration kMaxIndexWait = 20s;
 constexpr Duration kNotificationRetryDelay = 500ms;
 

@@ -14,8 +14,8 @@ namespace storylog {
 // the keeper goes on listing the shard, which produces the watermark again.
 //
 // A watermark first waits until the story's holders have indexed its ids, so that no lookup of a trimmed id waits for
-// that: up to kIdRequestTimeout for both of them, and longer, but also for a limited time, for the first. It then waits for the coordinators' mirrors, so keepers never trim beyond a catalog that
-// was recovered.
+// that: up to kIdRequestTimeout for both of them, and longer, but also for a limited time, for the first. It then waits
+// for the coordinators' mirrors, so keepers never trim beyond a catalog that was recovered.
 class TrimNotifier {
  public:
   explicit TrimNotifier(Tiers& tiers);
