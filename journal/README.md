@@ -37,6 +37,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 - [fast-failover](fast-failover.md): Why a silent leader has a shorter, adaptive timeout than one that answers
+- [catch-up-pacing](catch-up-pacing.md): Why a catch-up sizes its fetches by their delay
 - [gray-failures](gray-failures.md): Why peers test a keeper with new connections, and clients have no vote
 - [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow

@@ -60,6 +60,13 @@ std::vector<NodeEndpoint> CatchUp::list_sources() const {
   return sources;
 }
 
+void CatchUp::add_source(const NodeEndpoint& node) {
+  extra_source_ = node;
+  is_candidate_ = true;
+}
+
+bool CatchUp::is_paced() const { return !is_candidate_ && !is_required(state_); }
+
 void CatchUp::prefer_source(const std::string& node_name) {
   const std::vector<NodeEndpoint> sources = list_sources();
   source_index_ = std::ranges::find(sources, node_name, &NodeEndpoint::name) - sources.begin();
@@ -84,6 +91,10 @@ void CatchUp::fetch_missing_entries() {
   is_entry_missing_ =
       first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.is_damaged(first_index);
   if (!is_entry_missing_ || state_.context.disk_reserve.used_bytes == 0) used_reserve_bytes_ = 0;
+  if (!is_entry_missing_) {
+ pacer_ = {};
+ is_candidate_ = false;
+ }
   if (!is_entry_missing_ || is_excluded(state_)) return;
   const std::vector<NodeEndpoint> sources = list_sources();
   if (sources.empty()) return;
@@ -93,12 +104,11 @@ void CatchUp::fetch_missing_entries() {
   const Epoch active_epoch = get_active_epoch(state_.key.get_record()).number;
   const LogIndex commit_index = store.get_commit_index(active_epoch);
   const bool is_in_epoch = first_index <= commit_index;
-  const LogIndex last_index = std::max({first_index, state_.catch_up_index, state_.applied_index});
+  LogIndex last_index = std::max({first_index, state_.catch_up_index, state_.applied_index});
+  if (is_paced()) last_index = std::min(last_index, first_index + pacer_.get_entry_count() - 1);
   fetch_entries(state_, state_.context.fetch_rpc, source, is_in_epoch ? active_epoch : Epoch(), first_index,
                 is_in_epoch ? std::min(last_index, commit_index) : last_index,
-                scope_.bind([this, source_name = source.name](const Result<FetchedEntries>& fetched) {
-                  handle_reply(source_name, fetched);
-                }));
+                scope_.bind(std::bind_front(&CatchUp::handle_reply, this, source.name, state_.context.get_monotonic_time())));
 }
 
 void CatchUp::skip_to_snapshot(LogIndex snapshot_index) {
@@ -117,11 +127,12 @@ bool CatchUp::try_charge_reserve(const LogEntry& entry) {
   return true;
 }
 
-void CatchUp::handle_reply(const std::string& source_name, const Result<FetchedEntries>& fetched) {
+void CatchUp::handle_reply(const std::string& source_name, MonotonicTime send_time, const Result<FetchedEntries>& fetched) {
   ReplicationContext& context = state_.context;
   if (!fetched || (fetched->entries.empty() && fetched->trim_index <= missing_index_)) {
     if (fetched) sources_without_entry_.insert(source_name);
     if (extra_source_ && extra_source_->name == source_name) extra_source_.reset();
+    pacer_ = {};
     const bool is_round_finished = ++source_index_ % std::max<size_t>(list_sources().size(), 1) == 0;
     return resume_after(is_round_finished ? kRetryDelay : 0ms);
   }
@@ -139,7 +150,11 @@ void CatchUp::handle_reply(const std::string& source_name, const Result<FetchedE
   }
   state_.schedule_update();
   const Duration transfer_time(size_bytes * std::nano::den / std::max<uint64_t>(context.catch_up_bytes_per_second, 1));
-  context.next_catch_up_time = std::max(context.next_catch_up_time, context.get_monotonic_time()) + transfer_time;
+  const MonotonicTime now = context.get_monotonic_time();
+  const Duration pause = is_paced() && !fetched->entries.empty()
+                             ? pacer_.record_fetch(fetched->entries.size(), size_bytes, now - send_time)
+                             : 0ns;
+  context.next_catch_up_time = std::max(context.next_catch_up_time, now) + std::max(transfer_time, pause);
   context.wal.wait_for_sync(scope_.bind([this, min_delay, resume_time = context.next_catch_up_time] {
     resume_after(std::max(resume_time - state_.context.get_monotonic_time(), min_delay));
   }));

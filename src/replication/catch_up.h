@@ -4,6 +4,7 @@
 #include <set>
 #include <string>
 
+#include "replication/catch_up_pacer.h"
 #include "replication/replica_state.h"
 
 namespace storylog {
@@ -28,7 +29,8 @@ class CatchUp {
   // Abandons the request in progress, and continues at once with a keeper that is known to be up.
   void prefer_source(const std::string& node_name);
   // Also fetches from `node`, which no epoch needs to name, until it fails to deliver the next missing entry.
-  void add_source(const NodeEndpoint& node) { extra_source_ = node; }
+  // The caller is a candidate, so the current catch-up no longer yields to other traffic.
+  void add_source(const NodeEndpoint& node);
 
   bool is_entry_missing() const { return is_entry_missing_; }
   // Returns kDataLoss if every other holder has answered that it lacks the next missing entry.
@@ -36,19 +38,22 @@ class CatchUp {
 
  private:
   std::vector<NodeEndpoint> list_sources() const;
+  bool is_paced() const;
   void skip_to_snapshot(LogIndex snapshot_index);
   bool try_charge_reserve(const LogEntry& entry);
   void resume_after(Duration delay);
-  void handle_reply(const std::string& source_name, const Result<FetchedEntries>& fetched);
+  void handle_reply(const std::string& source_name, MonotonicTime send_time, const Result<FetchedEntries>& fetched);
 
   ReplicaState& state_;
   std::optional<NodeEndpoint> extra_source_;
+  CatchUpPacer pacer_;  // For the current source.
   size_t source_index_ = 0;
   LogIndex missing_index_ = 0;
   std::set<std::string> sources_without_entry_;
   uint64_t used_reserve_bytes_ =
       0;  // What the current catch-up has copied since the free space fell below the reserve.
   bool is_entry_missing_ = false;
+  bool is_candidate_ = false;
   bool is_fetching_ = false;
   std::unique_ptr<Timer> timer_;
   CallbackScope scope_;

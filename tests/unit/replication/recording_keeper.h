@@ -28,6 +28,12 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   size_t get_skip_count() const { return skip_count_; }
   bool was_readable_at(LogIndex index) const { return readable_indexes_.contains(index); }
 
+  // Pads the entries that this keeper creates, which are then not compressed.
+  void set_padding_bytes_per_second(size_t bytes_per_second) {
+    padding_bytes_per_second_ = bytes_per_second;
+    last_entry_time_ = runtime_.get_monotonic_time();
+  }
+
   void trim_log() {
     if (log_ != nullptr) log_->trim_prefix(snapshot_index_);
   }
@@ -66,10 +72,12 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   }
 
   EntryContent take_entry_content() override {
-    const std::string payload = fmt::format("{:^600}", runtime_.generate_random());
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const size_t padding_bytes = padding_bytes_per_second_ * ((now - std::exchange(last_entry_time_, now)) / 1us) / 1'000'000;
+    const std::string payload = fmt::format("{:^600}", runtime_.generate_random()) + std::string(padding_bytes, ' ');
     proposed_payloads_[log_->get_next_index()] = payload;
     std::string blocks;
-    if (log_->get_next_index() % 3 == 0) {
+    if (padding_bytes == 0 && log_->get_next_index() % 3 == 0) {
       for (const size_t offset : {0, 300}) append_compressed_blocks(blocks, payload.substr(offset, 300));
     }
     return {SharedBytes(payload), log_->get_next_index() % 10 == 0, SharedBytes(blocks)};
@@ -86,6 +94,8 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   LogIndex applied_index_ = 0;
   LogIndex snapshot_index_ = 0;
   size_t skip_count_ = 0;
+  size_t padding_bytes_per_second_ = 0;
+  MonotonicTime last_entry_time_;
   std::set<LogIndex> readable_indexes_;
   std::map<LogIndex, std::string> proposed_payloads_;
   ReplicationService service_;
