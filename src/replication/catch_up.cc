@@ -92,9 +92,9 @@ void CatchUp::fetch_missing_entries() {
       first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.is_damaged(first_index);
   if (!is_entry_missing_ || state_.context.disk_reserve.used_bytes == 0) used_reserve_bytes_ = 0;
   if (!is_entry_missing_) {
- pacer_ = {};
- is_candidate_ = false;
- }
+    pacer_ = {};
+    is_candidate_ = false;
+  }
   if (!is_entry_missing_ || is_excluded(state_)) return;
   const std::vector<NodeEndpoint> sources = list_sources();
   if (sources.empty()) return;
@@ -106,9 +106,10 @@ void CatchUp::fetch_missing_entries() {
   const bool is_in_epoch = first_index <= commit_index;
   LogIndex last_index = std::max({first_index, state_.catch_up_index, state_.applied_index});
   if (is_paced()) last_index = std::min(last_index, first_index + pacer_.get_entry_count() - 1);
-  fetch_entries(state_, state_.context.fetch_rpc, source, is_in_epoch ? active_epoch : Epoch(), first_index,
-                is_in_epoch ? std::min(last_index, commit_index) : last_index,
-                scope_.bind(std::bind_front(&CatchUp::handle_reply, this, source.name, state_.context.get_monotonic_time())));
+  fetch_entries(
+      state_, state_.context.fetch_rpc, source, is_in_epoch ? active_epoch : Epoch(), first_index,
+      is_in_epoch ? std::min(last_index, commit_index) : last_index,
+      scope_.bind(std::bind_front(&CatchUp::handle_reply, this, source.name, state_.context.get_monotonic_time())));
 }
 
 void CatchUp::skip_to_snapshot(LogIndex snapshot_index) {
@@ -127,7 +128,8 @@ bool CatchUp::try_charge_reserve(const LogEntry& entry) {
   return true;
 }
 
-void CatchUp::handle_reply(const std::string& source_name, MonotonicTime send_time, const Result<FetchedEntries>& fetched) {
+void CatchUp::handle_reply(const std::string& source_name, MonotonicTime send_time,
+                           const Result<FetchedEntries>& fetched) {
   ReplicationContext& context = state_.context;
   if (!fetched || (fetched->entries.empty() && fetched->trim_index <= missing_index_)) {
     if (fetched) sources_without_entry_.insert(source_name);

@@ -73,7 +73,8 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
 
   EntryContent take_entry_content() override {
     const MonotonicTime now = runtime_.get_monotonic_time();
-    const size_t padding_bytes = padding_bytes_per_second_ * ((now - std::exchange(last_entry_time_, now)) / 1us) / 1'000'000;
+    const size_t padding_bytes =
+        padding_bytes_per_second_ * ((now - std::exchange(last_entry_time_, now)) / 1us) / 1'000'000;
     const std::string payload = fmt::format("{:^600}", runtime_.generate_random()) + std::string(padding_bytes, ' ');
     proposed_payloads_[log_->get_next_index()] = payload;
     std::string blocks;
