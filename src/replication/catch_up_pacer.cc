@@ -15,7 +15,7 @@ constexpr Duration kMaxPause = 100ms;
 
 Duration CatchUpPacer::record_fetch(size_t entry_count, uint64_t size_bytes, Duration duration) {
   min_duration_ = std::min(min_duration_, duration);
-  std::ranges::rotate(recent_delays_, recent_delays_.begin() + 1);
+  std::shift_left(recent_delays_.begin(), recent_delays_.end(), 1);
   recent_delays_.back() = duration - min_duration_;
   // A single slow fetch is jitter.
   const Duration delay = std::ranges::min(recent_delays_);
