@@ -1,6 +1,7 @@
 // Holders that index a story's ids more slowly than the story is published.
 #include <gtest/gtest.h>
 
+#include "core/coverage.h"
 #include "unit/tiers/tier_cluster.h"
 
 namespace storylog::simulation {
@@ -84,6 +85,25 @@ TEST_F(LaggingIdHolderTest, OneCompleteHolderSufficesForTheTrim) {
     set_indexing_stalled(false);
     simulator_.run_for(5s);
   }
+}
+
+TEST_F(LaggingIdHolderTest, IndexesLargeSegmentsWithFewIdsInOneStep) {
+  set_indexing_stalled(true);
+  for (int index = 0; index < 7; ++index) {
+    append_events(20, 512 * kKiB, /*is_compressible=*/false);
+    simulator_.run_for(2s);  // A notification lists only the last 5 s of extents.
+  }
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through >= end_; }));
+  simulator_.run_for(30s);
+  for (Host* merger : list_mergers()) merger->process->kill();
+  set_indexing_stalled(false);
+  const uint64_t initial_count = get_coverage_counts().at("ids.indexed_from_catalog");
+  simulator_.run_for(10s);
+  append_events();  // Its publication notifies the holders.
+  simulator_.run_for(10s);
+  const uint64_t step_count = get_coverage_counts().at("ids.indexed_from_catalog") - initial_count;
+  EXPECT_GE(step_count, 1);
+  EXPECT_LE(step_count, 2);  // One for each holder.
 }
 
 }  // namespace
