@@ -44,8 +44,6 @@ def roll_cluster(cluster: LocalCluster, start_seconds: float, by_node: bool) -> 
 
 def report_results(records: list[dict[str, Any]], steps: list[tuple[int, str]], limit_ms: int) -> int:
     maxima_ms = [record["time_to_final_max_us"] // 1000 for record in records if "second" in record]
-    if steps[-1][0] > len(maxima_ms):
-        sys.exit(f"the upgrade took {steps[-1][0]} s, which is longer than --duration-seconds={len(maxima_ms)}")
     maxima_by_step: dict[str, list[int]] = {}
     for (start, name), end in zip(steps, [second for second, _ in steps[1:]] + [len(maxima_ms)], strict=True):
         maxima_by_step.setdefault(name, []).append(max(maxima_ms[start:end], default=0))
@@ -53,6 +51,8 @@ def report_results(records: list[dict[str, Any]], steps: list[tuple[int, str]], 
     summary = records[-1]
     keys = ["goodput_per_second", "time_to_final_p99_us", "time_to_final_max_us", "error_count", "violation_count"]
     print(f"upgrade_seconds={steps[-1][0] - IDLE_SECONDS}", *(f"{key}={summary[key]}" for key in keys))
+    if steps[-1][0] > len(maxima_ms):
+        sys.exit(f"the upgrade took {steps[-1][0]} s, which is longer than --duration-seconds={len(maxima_ms)}")
     return int(summary["error_count"] > 0 or summary["time_to_final_max_us"] > 1000 * limit_ms)
 
 
