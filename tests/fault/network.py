@@ -101,11 +101,22 @@ class PrivateNetwork:
         """Limits the bandwidth of everything that a keeper sends."""
         return self.keep_group_slow(self.cluster.group_ids[keeper], rate)
 
-    @contextlib.contextmanager
     def keep_group_slow(self, group_id, rate):
-        chain = f"type filter hook output priority 0\nmeta skgid {group_id} meta priority set 1:1"
-        table = f"table inet shaping {{\nchain output {{\n{chain}\n}}\n}}\n"
-        shaping = f"qdisc add dev lo root handle 1: htb\nclass add dev lo classid 1:1 htb rate {rate} quantum 65536\n"
+        return self.keep_groups_slow([group_id], rate)
+
+    def keep_servers_slow(self, megabits_per_second):
+        """Limits what each attached node sends. As on a switch, packets that would wait over 50 ms are dropped."""
+        queue_bytes = megabits_per_second * 125_000 // 20
+        return self.keep_groups_slow(self.cluster.group_ids.values(), f"{megabits_per_second}mbit", queue_bytes)
+
+    @contextlib.contextmanager
+    def keep_groups_slow(self, group_ids, rate, queue_bytes=None):
+        rules, shaping = "", "qdisc add dev lo root handle 1: htb\n"
+        for number, group_id in enumerate(group_ids, 1):
+            rules += f"meta skgid {group_id} meta priority set 1:{number}\n"
+            shaping += f"class add dev lo classid 1:{number} htb rate {rate} quantum 65536\n"
+            shaping += f"qdisc add dev lo parent 1:{number} bfifo limit {queue_bytes}\n" if queue_bytes else ""
+        table = f"table inet shaping {{\nchain output {{\ntype filter hook output priority 0\n{rules}}}\n}}\n"
         subprocess.run(["tc", "-batch", "-"], input=shaping, text=True, check=True)
         subprocess.run(["nft", "--file", "-"], input=table, text=True, check=True)
         try:
