@@ -242,7 +242,7 @@ void Replica::handle_replicate(const ReplicateRequest& request, const SharedByte
                                const Responder<ReplicaStatus>& responder) {
   if (request.version) state_.key.adopt_version(*request.version);
   if (request.epoch > follower_.get_epoch()) {
-    const Duration timeout = state_.context.options.failover_timeout;
+    const Duration timeout = state_.context.options.failover_timeout + state_.context.link_delay;
     failure_detector_.postpone_failover(timeout);
     activation_deadline_ = state_.context.get_monotonic_time() + timeout * 2 / 3;
   }
@@ -268,7 +268,7 @@ Result<FenceReply> Replica::handle_fence(const FenceRequest& request) {
     apply_committed_entries();  // Spares clients a retry of the appends that are already committed.
     if (leader_) stop_leading();
   }
-  failure_detector_.postpone_failover(state_.context.options.failover_timeout);
+  failure_detector_.postpone_failover(state_.context.options.failover_timeout + state_.context.link_delay);
   return follower_.fence_epoch(epoch);
 }
 

@@ -40,7 +40,8 @@ ReplicaStatus ReplicationContext::get_node_status() const {
           .resource_level = resource_level,
           .declines_leadership = slow_leader_hold_down.is_active(get_monotonic_time()),
           .follower_latency = follower_latency,
-          .is_unreachable = is_unreachable};
+          .is_unreachable = is_unreachable,
+          .link_delay = link_delay};
 }
 
 void ReplicationContext::record_tick(Duration interval) {

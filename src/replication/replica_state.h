@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "replication/failover/hold_down_timer.h"
+#include "replication/failover/link_monitor.h"
 #include "replication/failover/stall_history.h"
 #include "replication/log/disk_reserve.h"
 #include "replication/log/entry_store.h"
@@ -83,6 +84,7 @@ struct ReplicationContext {
   bool is_unreachable = false;                      // See ReachabilityMonitor.
   std::optional<MonotonicTime> missed_commit_time;  // Reset by each ReplicateRequest.
   StallHistory stall_history{options, get_monotonic_time()};
+  LinkMonitor link_monitor;
   std::optional<MonotonicTime> last_tick_time;
   MonotonicTime last_stall_time = MonotonicTime::min();
   HoldDownTimer slow_leader_hold_down{std::min(options.leader_return_delay, HoldDownTimer::kMaxDuration)};
@@ -93,6 +95,7 @@ struct ReplicationContext {
   DiskReserve disk_reserve;
   bool is_cpu_saturated = false;
   Duration follower_latency{};
+  Duration link_delay{};  // See LinkMonitor.
   Duration announced_silence_timeout = options.failover_timeout;
 };
 

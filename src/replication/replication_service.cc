@@ -92,6 +92,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
                                                context_.node.self.name, request.epoch));
       }
       context_.missed_commit_time.reset();
+      context_.link_monitor.record_request(responder);
       responder.raise_connection_priority();
       responder.set_close_handler([this] {
         for (auto& [partition, replica] : replicas_) replica.handle_tick();
@@ -232,9 +233,21 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     context_.announced_silence_timeout = context_.stall_history.get_silence_timeout(now, context_.follower_latency);
   }
 
+  void refresh_link_delay() {
+    constexpr Duration kRoundTripInterval = 200ms;
+    const MonotonicTime now = context_.get_monotonic_time();
+    context_.link_monitor.poll_connections(now);
+    if (now >= next_round_trip_time_) {
+      next_round_trip_time_ = now + kRoundTripInterval;
+      context_.link_monitor.measure_round_trips(context_.control_rpc, list_peers());
+    }
+    context_.link_delay = context_.link_monitor.get_link_delay(now);
+  }
+
   void handle_tick() {
     context_.record_tick(FailureDetector::kCheckInterval);
     refresh_node_status();
+    refresh_link_delay();
     reachability_->handle_tick();
     for (auto iterator = replicas_.begin(); iterator != replicas_.end();) {
       auto& [partition, replica] = *iterator;
@@ -270,6 +283,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   std::optional<PeriodicTimer> tick_timer_;
   Task on_stopped_;
   MonotonicTime shutdown_deadline_;
+  MonotonicTime next_round_trip_time_;
 };
 
 ReplicationService::ReplicationService(const NodeContext& node, const ReplicationOptions& options,

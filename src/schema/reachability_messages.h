@@ -33,15 +33,16 @@ struct TestAddressReply {
 };
 
 // Makes a keeper open a new connection to `address`, the sender's, and exchange an EchoRequest that exceeds an MTU of
-// 1,500.
+// 1,500, or with `is_jumbo` that of a jumbo frame.
 struct TestAddressRequest {
   static constexpr MethodId kMethod = 184;
   using Reply = TestAddressReply;
 
   Address address;
   Duration timeout{};
+  bool is_jumbo = false;
 
-  STORYLOG_FIELDS((1, address), (2, timeout))
+  STORYLOG_FIELDS((1, address), (2, timeout), (3, is_jumbo))
 };
 
 }  // namespace storylog

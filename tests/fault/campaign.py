@@ -64,6 +64,7 @@ class RandomFaults:
         weights = {
             self.overlap_faults: 10,
             self.degrade_node: 3,
+            self.degrade_links: 3 if self.network else 0,
             self.overload_chronicle: 2,
             self.break_reader_link: 1 if self.network else 0,
             self.read_without_servers: 1,
@@ -146,6 +147,27 @@ class RandomFaults:
                 keep_other_fault = self.generator.choice(self.list_faults(other_name))
                 print_step(keep_other_fault.__name__, other_name)
                 with keep_other_fault(other_name):
+                    self.sleep_randomly()
+
+    def degrade_links(self):
+        """Slows the links of all keepers and mergers, or makes one keeper hard to reach. A node may fail meanwhile."""
+        name, other_name = self.generator.choice(self.keepers), self.generator.choice(self.storage_nodes)
+        keep_fault, *arguments = self.generator.choice(
+            [
+                (self.network.keep_servers_slow, 20),
+                (self.network.keep_servers_slow, 200),
+                (self.network.keep_one_way_packets_lost, name, "dport"),
+                (self.network.keep_one_way_packets_lost, name, "sport"),
+                (self.network.keep_new_connections_dropped, name),
+                (self.network.keep_large_packets_dropped, name, self.generator.choice([1400, 4000])),
+            ]
+        )
+        print_step(keep_fault.__name__, *arguments)
+        with keep_fault(*arguments):
+            time.sleep(self.generator.uniform(2, 8))
+            if self.generator.random() < 0.5:
+                print_step("keep_paused", other_name)
+                with self.cluster.keep_paused(other_name):
                     self.sleep_randomly()
 
     def overload_chronicle(self):
@@ -343,7 +365,7 @@ def run_round(directory, seed, duration_seconds, events_per_second, fault_names,
     print_step(f"round with seed {seed} in {directory}:", node_counts, settings, machines)
     with run_fault_cluster(directory, settings, machines=machines, **node_counts) as cluster:
         if network:
-            network.attach_cluster(cluster)
+            network.attach_cluster(cluster, ["keeper", "merger"])
         with (
             run_checked_load(cluster, events_per_second, recorder_options=["--extended"]) as load,
             run_checked_agents(cluster) as agent_counts,

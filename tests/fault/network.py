@@ -38,10 +38,11 @@ class PrivateNetwork:
         call_libc("setns", self.original_namespace, CLONE_NEWNET)
         os.close(self.original_namespace)
 
-    def attach_cluster(self, cluster, role="keeper"):
-        """Restarts each node of `role`, or of all, with a group id by which the rules recognize its connections."""
+    def attach_cluster(self, cluster, roles=("keeper",)):
+        """Restarts each node of `roles`, or of all, with a group id by which the rules recognize its connections."""
         self.cluster = cluster
-        for group_id, name in enumerate(cluster.list_node_names(role), FIRST_GROUP_ID):
+        names = [name for role in roles or [None] for name in cluster.list_node_names(role)]
+        for group_id, name in enumerate(names, FIRST_GROUP_ID):
             cluster.group_ids[name] = group_id
             cluster.restart_node(name)
 
@@ -55,12 +56,12 @@ class PrivateNetwork:
     def keep_isolated(self, keeper):
         """Cuts a keeper off from etcd and the other keepers. Clients still reach it."""
         outgoing = [(keeper, name) for name in self.cluster.list_node_names() if name != keeper]
-        incoming = [(name, keeper) for name in self.cluster.group_ids if name != keeper]
+        incoming = [(name, keeper) for name in self.cluster.list_node_names("keeper") if name != keeper]
         return self.keep_requests_dropped(*outgoing, *incoming)
 
     def keep_machine_isolated(self, names):
         """Cuts the keepers among `names` off from the other keepers. They still reach each other, and etcd."""
-        keepers = self.cluster.group_ids
+        keepers = self.cluster.list_node_names("keeper")
         return self.keep_requests_dropped(
             *(link for link in itertools.product(keepers, keepers) if (link[0] in names) != (link[1] in names))
         )
@@ -85,12 +86,20 @@ class PrivateNetwork:
         matches = [f"tcp {end} {port} numgen random mod 100 < {percent}" for end in ("dport", "sport")]
         return self.keep_packets_dropped(matches, hook="input")
 
+    def keep_one_way_packets_lost(self, name, end):
+        """Drops 30% of the packets to ("dport") or from ("sport") the port of a node."""
+        return self.keep_packets_dropped(
+            [f"tcp {end} {get_port(self.cluster, name)} numgen random mod 100 < 30"], hook="input"
+        )
+
     def keep_new_connections_dropped(self, name):
         return self.keep_packets_dropped([f"tcp dport {get_port(self.cluster, name)} tcp flags syn"], hook="input")
 
-    def keep_large_packets_dropped(self, name):
-        """Drops the packets above 1,400 bytes of the connections that a node has accepted."""
-        matches = [f"tcp {end} {get_port(self.cluster, name)} ip length > 1400" for end in ("dport", "sport")]
+    def keep_large_packets_dropped(self, name, max_packet_bytes=1400):
+        """Drops the larger packets of the connections that a node has accepted."""
+        matches = [
+            f"tcp {end} {get_port(self.cluster, name)} ip length > {max_packet_bytes}" for end in ("dport", "sport")
+        ]
         return self.keep_packets_dropped(matches, hook="input")
 
     def keep_replies_dropped(self, name):
@@ -104,10 +113,17 @@ class PrivateNetwork:
     def keep_group_slow(self, group_id, rate):
         return self.keep_groups_slow([group_id], rate)
 
+    @contextlib.contextmanager
     def keep_servers_slow(self, megabits_per_second):
         """Limits what each attached node sends. As on a switch, packets that would wait over 50 ms are dropped."""
         queue_bytes = megabits_per_second * 125_000 // 20
-        return self.keep_groups_slow(self.cluster.group_ids.values(), f"{megabits_per_second}mbit", queue_bytes)
+        # A packet of loopback's usual 64 KiB would take 26 ms at 20 Mbit/s.
+        subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_size", "8000"], check=True)
+        try:
+            with self.keep_groups_slow(self.cluster.group_ids.values(), f"{megabits_per_second}mbit", queue_bytes):
+                yield
+        finally:
+            subprocess.run(["ip", "link", "set", "lo", "mtu", "65536", "gso_max_size", "65536"], check=True)
 
     @contextlib.contextmanager
     def keep_groups_slow(self, group_ids, rate, queue_bytes=None):

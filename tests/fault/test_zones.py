@@ -34,7 +34,7 @@ def test_zone_loses_its_disks(run_under_load):
 
 def test_zone_that_only_clients_reach(run_under_load, network):
     with run_under_load(**ZONED_CLUSTER) as (cluster, load):
-        network.attach_cluster(cluster, role=None)
+        network.attach_cluster(cluster, roles=None)
         with network.keep_cut_off(list_etcd_leaders_zone(cluster)) as has_dropped_packet:
             wait_until(has_dropped_packet)
             for _ in range(3):

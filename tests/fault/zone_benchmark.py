@@ -80,7 +80,7 @@ def main():
         PrivateNetwork() as network,
         run_cluster(Path(directory), cluster_class=FaultCluster, **node_counts) as cluster,
     ):
-        network.attach_cluster(cluster, role=None)
+        network.attach_cluster(cluster, roles=None)
         cluster.wait_until_healthy()
         return run_trials(cluster, network, arguments.faults, bench_arguments)
 

@@ -143,6 +143,8 @@ TEST_P(FailoverLatencyTest, LeaderBehindAFirewall) { expect_routing_around({.dro
 
 TEST_P(FailoverLatencyTest, LeaderWithAWrongMtu) { expect_routing_around({.max_write_bytes = 1400}); }
 
+TEST_P(FailoverLatencyTest, LeaderWhosePathDropsJumboFrames) { expect_routing_around({.max_write_bytes = 8000}); }
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverLatencyTest, testing::Range(1, 5));
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
+#include "schema/merger_messages.h"
 #include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {
@@ -39,9 +40,9 @@ class SlowLinkTest : public testing::TestWithParam<Link> {
 
   // The machine has `share` of the round trip.
   void limit_link(const std::string& machine, double share = 1) {
-    simulator_.get_network().set_link_faults(machine,
-                                             {.delay = std::chrono::floor<Duration>(GetParam().round_trip_ms * 500us * share),
-                                              .bytes_per_second = GetParam().megabits_per_second * kBytesPerMegabit});
+    simulator_.get_network().set_link_faults(
+        machine, {.delay = std::chrono::floor<Duration>(GetParam().round_trip_ms * 500us * share),
+                  .bytes_per_second = GetParam().megabits_per_second * kBytesPerMegabit});
   }
 
   void limit_server_links() {
@@ -107,12 +108,19 @@ class SlowLinkTest : public testing::TestWithParam<Link> {
     const Timestamp end = session_.estimate_cluster_time();
     const Timestamp deadline = simulator_.get_time() + timeout;
     for (size_t story = 0; story < story_count; ++story) {
+      std::optional<StoryLayout> layout;
+      session_.resolve_story({make_path(story)}, 10s, [&](const Result<StoryLayout>& reply) { layout = *reply; });
+      ASSERT_TRUE(simulator_.run_until([&] { return layout.has_value(); }, 1min));
       for (Timestamp merged_through; merged_through < end;) {
         ASSERT_LT(simulator_.get_time(), deadline) << make_path(story) << " is not merged";
-        session_.call_coordinator(DescribeStoryRequest{make_path(story)}, 2s, [&](const auto& reply) {
-          if (reply && reply->merged_through) merged_through = *reply->merged_through;
-        });
-        simulator_.run_for(2500ms);
+        bool has_reply = false;
+        session_.get_rpc_client().call(layout->mergers.front().address, GetWatermarksRequest{layout->story}, 2s,
+                                       [&](const Result<TierWatermarks>& reply) {
+                                         if (reply) merged_through = reply->merged_through;
+                                         has_reply = true;
+                                       });
+        ASSERT_TRUE(simulator_.run_until([&] { return has_reply; }, 1min));
+        if (merged_through < end) simulator_.run_for(1s);
       }
     }
   }

@@ -218,7 +218,8 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
   // A request that was sent is executed even if its process pauses or ends.
   void send_request(Request request, Duration waited = {}) {
-    const Duration delay = store_.draw_latency() + (waited > Duration::zero() ? 20ms : 0ms);
+    const Duration delay =
+        store_.draw_latency() + store_.machine_delays_[loop_.machine_name] + (waited > Duration::zero() ? 20ms : 0ms);
     scheduler_.schedule_task(delay, [this, request = std::move(request), waited = waited + delay]() mutable {
       if (!store_.faults_.is_stalled && store_.network_.is_reachable(loop_.machine_name, kMachineName)) {
         return request(!random_.draw_bool(store_.faults_.error_probability));
@@ -230,7 +231,7 @@ class SimulatedMetadata::Client final : public GuardedStore {
 
   template <typename T>
   void send_reply(const Callback<T>& callback, Result<T> result) {
-    Duration delay = store_.draw_latency();
+    Duration delay = store_.draw_latency() + store_.machine_delays_[loop_.machine_name];
     if (result && !store_.network_.is_reachable(kMachineName, loop_.machine_name)) {
       result = make_unavailable_error();
       delay = store_.faults_.request_timeout;

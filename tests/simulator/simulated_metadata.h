@@ -56,6 +56,9 @@ class SimulatedMetadata {
   void suspend_watches(const std::string& machine_name) { suspended_machines_.insert(machine_name); }
   void resume_watches() { suspended_machines_.clear(); }
 
+  // Adds `delay` each way to the requests of `machine_name`.
+  void set_machine_delay(const std::string& machine_name, Duration delay) { machine_delays_[machine_name] = delay; }
+
   // Leaves a new, empty store. Requests that are on their way reach that one.
   void destroy_content();
 
@@ -77,6 +80,7 @@ class SimulatedMetadata {
 
   Scheduler& scheduler_;
   const SimulatedNetwork& network_;
+  std::map<std::string, Duration> machine_delays_;
   MetadataFaults faults_;
   std::map<std::string, MetadataTraffic> traffic_;
   std::map<std::string, KeyValue> entries_;

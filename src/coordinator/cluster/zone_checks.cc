@@ -32,14 +32,19 @@ bool check_etcd(const NodeRecordList& nodes, const CoordinatorOptions& options, 
   if (zones.empty() && options.etcd_endpoints.size() == member_count) {
     for (const Address& endpoint : options.etcd_endpoints) zones.push_back(find_host_zone(nodes, endpoint));
   }
+  size_t known_count = 0;
+  size_t max_zone_member_count = 0;
   for (const std::string& zone : zones) {
+    if (zone.empty()) continue;
+    ++known_count;
     const size_t zone_member_count = std::ranges::count(zones, zone);
-    if (zone.empty() || 2 * zone_member_count < member_count) continue;
+    max_zone_member_count = std::max(max_zone_member_count, zone_member_count);
+    if (2 * zone_member_count < member_count) continue;
     problems.push_back(fmt::format("etcd loses its quorum with zone {:?}, which has {} of its {} members", zone,
                                    zone_member_count, member_count));
     return false;
   }
-  return true;
+  return 2 * (max_zone_member_count + member_count - known_count) < member_count;
 }
 
 // Returns whether an active node with `role` remains after the loss of any zone, or the cluster has none.

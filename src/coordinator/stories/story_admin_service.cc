@@ -5,6 +5,7 @@
 #include "coordinator/stories/story_record.h"
 #include "core/names.h"
 #include "metadata/keys.h"
+#include "schema/retention_delegation_messages.h"
 
 namespace storylog {
 namespace {
@@ -16,6 +17,8 @@ constexpr Duration kMinAcceptanceWindow = 1ms;
 constexpr Duration kMaxAcceptanceWindow = 1h;  // read_planner.cc relies on this limit.
 constexpr Duration kRunningTimeTimeout = 5s;
 constexpr Duration kRunningTimePollInterval = 10ms;
+constexpr Duration kSlowReadDuration = 200ms;
+constexpr Duration kDelegationTimeout = 2s;
 
 Result<void> validate_settings(const StorySettings& settings) {
   const Duration window = settings.acceptance_window.value_or(kMinAcceptanceWindow);
@@ -136,6 +139,12 @@ StoryAdminService::StoryAdminService(CoordinatorContext& context, StoryDriver& d
   register_story_handler(&StoryAdminService::reshard_story);
   register_story_handler(&StoryAdminService::set_retention);
   register_story_handler(&StoryAdminService::widen_window);
+  context.node.server.register_handler<DelegateRetentionRequest>(
+      [this](const DelegateRetentionRequest& delegation, const Responder<StorySummary>& responder) {
+        driver_.read_story(delegation.request.path, Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
+          change_retention(delegation.request, record, responder);
+        });
+      });
   context.node.server.register_handler<ListStoriesRequest>(
       [this](const ListStoriesRequest& request, const Responder<Page<StorySummary>>& responder) {
         context_.confirmer.confirm_stories([=, this](const Result<void>& confirmed) {
@@ -224,16 +233,44 @@ void StoryAdminService::reshard_story(const ReshardStoryRequest& request, const 
 void StoryAdminService::set_retention(const SetRetentionRequest& request, const Responder<StorySummary>& responder) {
   if (auto valid = validate_settings({.retention = request.retention}); !valid)
     return responder.send_error(valid.error());
+  const MonotonicTime start_time = context_.node.runtime.get_monotonic_time();
   driver_.read_story(request.path, Wait::kUntilCreated, [=, this](const Result<StoryRecord>& record) {
-    if (!record || !is_active(*record)) return make_summary_sender(responder)(record);
-    if (request.retention == 0s || request.retention >= record->retention.value_or(Duration::max()))
-      return store_retention(request, record->story.id, responder);
-    if (ChangeGuard(request.change_count).is_outdated(record->change_count))
-      return responder.send_error(ChangeGuard::make_outdated_error());
-    const LowerMinRetentionRequest shard_request{.min_retention = request.retention};
-    call_open_shards(context_.session, record->shards, shard_request, [=, this](const Result<void>& result) {
-      result ? store_retention(request, record->story.id, responder) : responder.send_error(result.error());
-    });
+    const bool is_slow = context_.node.runtime.get_monotonic_time() - start_time >= kSlowReadDuration;
+    if (!record || !is_slow || !try_delegate_retention(request, *record, responder))
+      change_retention(request, record, responder);
+  });
+}
+
+// A change must read the running time and commit before its next step, for which a distant coordinator is too slow.
+bool StoryAdminService::try_delegate_retention(SetRetentionRequest request, const StoryRecord& record,
+                                               const Responder<StorySummary>& responder) {
+  const std::vector<NodeStatus>& coordinators = context_.cluster.get_coordinators();
+  const auto writer = std::ranges::find_if(coordinators, [this](const NodeStatus& coordinator) {
+    return coordinator.is_live && coordinator.node.incarnation == context_.confirmer.get_running_time().writer;
+  });
+  if (writer == coordinators.end() || writer->node.name == context_.node.self.name) return false;
+  // The delegated request may still be executed after its timeout.
+  if (!request.change_count) request.change_count = record.change_count;
+  context_.session.get_rpc_client().call(writer->node.address, DelegateRetentionRequest{request}, kDelegationTimeout,
+                                         [=, this](const Result<StorySummary>& summary) {
+                                           if (summary || !is_retryable(summary.error().code))
+                                             return responder.send_result(summary);
+                                           change_retention(request, record, responder);
+                                         });
+  return true;
+}
+
+void StoryAdminService::change_retention(const SetRetentionRequest& request, const Result<StoryRecord>& record,
+                                         const Responder<StorySummary>& responder) {
+  if (!record || !is_active(*record)) return make_summary_sender(responder)(record);
+  const StoryId story = record->story.id;
+  if (request.retention == 0s || request.retention >= record->retention.value_or(Duration::max()))
+    return store_retention(request, story, responder);
+  if (ChangeGuard(request.change_count).is_outdated(record->change_count))
+    return responder.send_error(ChangeGuard::make_outdated_error());
+  const LowerMinRetentionRequest shard_request{.min_retention = request.retention};
+  call_open_shards(context_.session, record->shards, shard_request, [=, this](const Result<void>& result) {
+    result ? store_retention(request, story, responder) : responder.send_error(result.error());
   });
 }
 

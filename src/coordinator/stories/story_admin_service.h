@@ -24,6 +24,11 @@ class StoryAdminService {
   void set_retention(const SetRetentionRequest& request, const Responder<StorySummary>& responder);
   void widen_window(const WidenStoryWindowRequest& request, const Responder<EmptyReply>& responder);
 
+  // Returns whether it has passed the request to the writer of the running time. If that fails, it continues here.
+  bool try_delegate_retention(SetRetentionRequest request, const StoryRecord& record,
+                              const Responder<StorySummary>& responder);
+  void change_retention(const SetRetentionRequest& request, const Result<StoryRecord>& record,
+                        const Responder<StorySummary>& responder);
   // Requires that no shard of `story` has a `min_retention` above the new retention.
   void store_retention(const SetRetentionRequest& request, StoryId story, const Responder<StorySummary>& responder);
   // Sends the record to the other coordinators, and then calls `callback`.

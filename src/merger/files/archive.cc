@@ -78,7 +78,9 @@ void Archive::read_range(const Extent& extent, ByteRange range, const Callback<s
   const SegmentFileId file = extent.file;
   const RewrittenFilePointer* cached = rewritten_files_.find(file);
   const auto rewritten = std::make_shared<RewrittenFilePointer>(cached != nullptr ? *cached : nullptr);
-  auto job = [this, extent, rewritten, range] { return read_archived_ranges(*store_, extent, {range}, *rewritten); };
+  auto job = [this, extent, rewritten, range] {
+    return downloads_.observe_downloads([&] { return read_archived_ranges(*store_, extent, {range}, *rewritten); });
+  };
   run_job<std::string>(*read_pool_, std::move(job), [this, file, rewritten, callback](Result<std::string> bytes) {
     if (*rewritten) rewritten_files_.insert(file, *rewritten, (*rewritten)->entries.size());
     if (bytes) last_read_time_ = runtime_.get_monotonic_time();

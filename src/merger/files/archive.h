@@ -10,6 +10,7 @@
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_objects.h"
 #include "runtime/post_result.h"
+#include "storage/download_monitor.h"
 
 namespace storylog {
 
@@ -36,6 +37,7 @@ class Archive {
   void read_ranges(const Extent& extent, const std::vector<ByteRange>& ranges, const Callback<std::string>& callback);
   // Returns when a request of read_ranges last succeeded.
   MonotonicTime get_last_read_time() const { return last_read_time_; }
+  bool is_downloading_slowly() const { return downloads_.has_slow_progress(1s); }
   void read_summary(const Extent& extent, const Callback<FileSummary>& callback);
   // Yields the summary's copy of a manifest.
   void read_manifest_copy(const Extent& extent, const Callback<std::string>& callback);
@@ -68,6 +70,7 @@ class Archive {
   std::optional<Error> upload_error_;
   MonotonicTime last_upload_time_;
   MonotonicTime last_read_time_ = MonotonicTime::min();
+  DownloadMonitor downloads_;  // Of read_ranges.
   MonotonicTime next_log_time_;
   size_t running_upload_count_ = 0;
   std::unique_ptr<WorkerPool> read_pool_;

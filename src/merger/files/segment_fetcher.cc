@@ -85,6 +85,16 @@ bool SegmentFetcher::is_saturated(bool uses_archive) const {
                       : merged_fetch_count_ >= kSaturatedFetchCount;
 }
 
+bool SegmentFetcher::is_downloading_slowly() const {
+  constexpr size_t kMaxCheckedCount = 4;
+  constexpr Duration kMinTransferDuration = 100ms;
+  const auto is_slow = [&](const auto& read) {
+    return context_.get_rpc_client().measure_transfer_duration(read.first, read.second) >= kMinTransferDuration;
+  };
+  const auto count = static_cast<ptrdiff_t>(std::min(peer_reads_.size(), kMaxCheckedCount));
+  return std::any_of(peer_reads_.begin(), std::next(peer_reads_.begin(), count), is_slow);
+}
+
 void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode,
                                  DecodeThread thread, Callback<void> callback) {
   ranges = convert_to_file_ranges(extent, std::move(ranges));
@@ -130,13 +140,15 @@ void SegmentFetcher::read_from_peer(const FetchPointer& fetch, DiskId disk, cons
   const auto result = std::make_shared<Result<std::string>>(std::string());
   const auto read_group = [=, this, address = holder->node.address](size_t index, const Task& on_done) {
     if (!*result) return on_done();
-    context_.get_rpc_client().call(address, ReadFileRangesRequest{disk, fetch->extent.file, groups[index]},
-                                   kPeerReadTimeout,
-                                   [result, on_done](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
-                                     (*result)->append(bytes.view());
-                                     if (!reply) *result = reply.error();
-                                     on_done();
-                                   });
+    const auto read = peer_reads_.emplace(peer_reads_.end(), address, context_.get_monotonic_time());
+    context_.get_rpc_client().call(
+        address, ReadFileRangesRequest{disk, fetch->extent.file, groups[index]}, kPeerReadTimeout,
+        [this, read, result, on_done](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
+          peer_reads_.erase(read);
+          (*result)->append(bytes.view());
+          if (!reply) *result = reply.error();
+          on_done();
+        });
   };
   run_concurrent_loop(context_.runtime, groups.size(), 1, read_group,
                       [result, callback] { callback(std::move(*result)); });

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include <functional>
 #include <memory>
 #include <optional>
@@ -49,6 +51,8 @@ class SegmentFetcher {
 
   // Returns whether so many fetches are pending that a read-ahead would only delay those that a reader waits for.
   bool is_saturated(bool uses_archive) const;
+  // Returns whether one of the oldest reads from other mergers waits for a slow transfer that advances.
+  bool is_downloading_slowly() const;
   WorkerPool& get_decode_pool() { return *decode_pool_; }
 
  private:
@@ -69,6 +73,7 @@ class SegmentFetcher {
   Archive& archive_;
   size_t merged_fetch_count_ = 0;  // Of those that are pending.
   size_t archive_fetch_count_ = 0;
+  std::list<std::pair<Address, MonotonicTime>> peer_reads_;  // The pending ones, with their send times.
   std::unique_ptr<WorkerPool> decode_pool_;
 };
 

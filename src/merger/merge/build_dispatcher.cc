@@ -6,13 +6,15 @@
 namespace storylog {
 namespace {
 
-constexpr Duration kBuildTimeout = 20s;
+constexpr Duration kMinBuildTimeout = 20s;
+constexpr Duration kMaxBuildTimeout = 160s;
 
 }  // namespace
 
 BuildDispatcher::BuildDispatcher(Tiers& tiers, Handler on_finished)
     : tiers_(tiers),
       on_finished_(std::move(on_finished)),
+      timeout_(kMinBuildTimeout),
       timer_(tiers.runtime, 500ms, [this] { abandon_builds_of_absent_mergers(); }) {}
 
 const NodeRecord* BuildDispatcher::find_local_builder() const {
@@ -34,9 +36,20 @@ BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<Pend
   const BuildId id{++last_build_.value};
   const Build& build = builds_[id] = {builder.disk, {std::move(pending_ranges)}};
   if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.build_delegated");
-  tiers_.get_rpc_client().call(builder.address, build.request, kBuildTimeout,
-                               [this, id](const Result<BuildSegmentsReply>& reply) { finish_build(id, reply); });
+  tiers_.get_rpc_client().call(builder.address, build.request, timeout_,
+                               [this, id, timeout = timeout_,
+                                start_time = tiers_.get_monotonic_time()](const Result<BuildSegmentsReply>& reply) {
+                                 if (builds_.contains(id))
+                                   adapt_timeout(tiers_.get_monotonic_time() - start_time, timeout, reply.has_value());
+                                 finish_build(id, reply);
+                               });
   return id;
+}
+
+// This merger cannot see the builder's transfers, which on a slow link would exceed a fixed timeout at every attempt.
+void BuildDispatcher::adapt_timeout(Duration duration, Duration timeout, bool has_reply) {
+  if (!has_reply && duration < timeout) return;
+  timeout_ = std::clamp(std::max(2 * duration, timeout_ * 7 / 8), kMinBuildTimeout, kMaxBuildTimeout);
 }
 
 size_t BuildDispatcher::count_builds(const NodeRecord& builder) const {

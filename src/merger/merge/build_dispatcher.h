@@ -34,12 +34,14 @@ class BuildDispatcher {
   size_t count_builds(const NodeRecord& builder) const;
   bool has_capacity(const NodeRecord& builder) const;
   void finish_build(BuildId id, const Result<BuildSegmentsReply>& reply);
+  void adapt_timeout(Duration duration, Duration timeout, bool has_reply);
   void abandon_builds_of_absent_mergers();
 
   Tiers& tiers_;
   Handler on_finished_;
   std::map<BuildId, Build> builds_;
   BuildId last_build_;
+  Duration timeout_;
   PeriodicTimer timer_;
 };
 

@@ -63,6 +63,10 @@ bool ScanPool::is_making_progress(const ReadTicket& ticket) const {
   if (ticket.queue == nullptr) return false;
   const MonotonicTime now = tiers_.get_monotonic_time();
   const bool uses_archive = ticket.queue == &archive_plans_ || ticket.queue == &archive_scans_;
+  // The client's hedges come first, because another merger may hold the file.
+  const bool is_hedged = !ticket.start_time || now - *ticket.start_time >= kMaxProgressAge;
+  if (uses_archive ? tiers_.archive.is_downloading_slowly() : is_hedged && tiers_.fetcher.is_downloading_slowly())
+    return true;
   const bool has_archive_progress = uses_archive && tiers_.archive.get_last_read_time() > now - kMaxProgressAge;
   if (ticket.start_time) return has_archive_progress && now - *ticket.start_time < kMaxVouchedRunDuration;
   return has_archive_progress || ticket.queue->get_last_success_time() > now - kMaxProgressAge;

@@ -15,6 +15,7 @@ class AddressSelector {
 
   std::unique_ptr<Connection> connect(const Address& endpoint);
   // Increases with each change of the selection. A connection of an earlier generation must not be reused.
+  Runtime& get_runtime() const { return runtime_; }
   uint64_t get_generation() const { return generation_; }
 
   // Selects the next address once connections of the current generation have reported no leader for a second.

@@ -37,7 +37,7 @@ constexpr size_t kMaxQueuedRequestCount = 32768;
 
 }  // namespace
 
-struct GatewayClient::Request final : RetriedCall::Handler {
+struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
   Request(GatewayClient& client, std::string_view target, SharedBytes body, Callback<json::object> callback)
       : client(client), target(target), body(std::move(body)), callback(std::move(callback)) {}
 
@@ -59,6 +59,24 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     if (client.is_authenticating_ && !is_authentication()) return {};
     if (!first_member.empty() && attempts.empty()) return {{first_member, first_member}};
     return client.members_;
+  }
+
+  Duration measure_transfer_duration(const Address& member, MonotonicTime send_time) override {
+    MonotonicTime progress_time = send_time;
+    for (const auto& attempt : attempts) {
+      if (attempt && attempt->get_address() == member)
+        progress_time = std::max(progress_time, attempt->poll_progress_time());
+    }
+    return progress_time - send_time;
+  }
+
+  Duration get_round_trip_time(const Address& member) override {
+    for (const auto* connections : {&attempts, &client.idle_connections_[member]}) {
+      for (const auto& connection : *connections) {
+        if (connection && connection->get_address() == member) return connection->get_round_trip_time();
+      }
+    }
+    return {};
   }
 
   bool admit_hedge() override {
@@ -158,7 +176,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   bool has_timed_out = false;
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
-  RetriedCall call{client.runtime_, *this, &client.health_};
+  RetriedCall call{client.runtime_, *this, &client.health_, this};
 };
 
 GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions options)

@@ -34,7 +34,8 @@ class GatewayClient {
   GatewayClient(Runtime& runtime, Network& network, EtcdOptions options);
   ~GatewayClient();
 
-  // Calls `callback` within 3 s, or up to 20 s while etcd is slow. `target` must outlive the request.
+  // Calls `callback` within 3 s, or up to 20 s while etcd is slow, apart from slow transfers. `target` must outlive the
+  // request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
 
   // Returns the member that answered last.

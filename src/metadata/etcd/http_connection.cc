@@ -11,6 +11,13 @@ namespace storylog::etcd {
 
 namespace http = boost::beast::http;
 
+namespace {
+
+constexpr size_t kMinSampledUploadBytes = 14'000;  // TCP's initial window.
+constexpr Duration kMinRoundTripTime = 10ms;
+
+}  // namespace
+
 struct HttpConnection::Exchange {
   Result<void> parse_bytes(std::string_view bytes) {
     unparsed_bytes.append(bytes);
@@ -38,12 +45,18 @@ struct HttpConnection::Exchange {
 
   http::response_parser<http::string_body> parser;
   std::string unparsed_bytes;
+  size_t unacknowledged_bytes = 0;  // Of a large request, at the last poll.
+  bool is_upload_slow = false;
+  MonotonicTime progress_time = MonotonicTime::min();
   Callback<HttpResponse> on_response;
   std::function<void(std::string_view)> on_line;
 };
 
 HttpConnection::HttpConnection(AddressSelector& selector, const Address& address)
-    : address_(address), generation_(selector.get_generation()), connection_(selector.connect(address)) {
+    : runtime_(selector.get_runtime()),
+      address_(address),
+      generation_(selector.get_generation()),
+      connection_(selector.connect(address)) {
   connection_->set_handlers({
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
       .on_closed = [this](const Error& error) { close_connection(error); },
@@ -67,13 +80,31 @@ void HttpConnection::post_request(std::string_view target, std::string_view toke
       "Content-Type: application/json\r\n"
       "Content-Length: {}\r\n\r\n",
       target, address_, token.empty() ? "" : fmt::format("Authorization: {}\r\n", token), body.size());
+  if (body.size() >= kMinSampledUploadBytes) exchange_->unacknowledged_bytes = header.size() + body.size();
   connection_->write(header, std::move(body));
+}
+
+MonotonicTime HttpConnection::poll_progress_time() {
+  if (!exchange_) return MonotonicTime::min();
+  if (exchange_->unacknowledged_bytes > 0) {
+    const size_t size_bytes = connection_->get_unacknowledged_bytes();
+    const bool has_advanced = size_bytes < std::exchange(exchange_->unacknowledged_bytes, size_bytes);
+    exchange_->is_upload_slow |= size_bytes > 0;
+    if (has_advanced && exchange_->is_upload_slow) exchange_->progress_time = runtime_.get_monotonic_time();
+  }
+  return exchange_->progress_time;
+}
+
+Duration HttpConnection::get_round_trip_time() const {
+  const Duration time = connection_ ? connection_->get_round_trip_time() : 0ns;
+  return time >= kMinRoundTripTime ? time : 0ns;
 }
 
 void HttpConnection::handle_data(std::string_view bytes) {
   const CallbackScope::Observer lifetime = scope_.create_observer();
   const std::shared_ptr exchange = exchange_;  // A running callback must outlive the connection.
   if (!exchange) return close_connection({ErrorCode::kUnavailable, "received data without a request"});
+  exchange->progress_time = runtime_.get_monotonic_time();
   std::string& body = exchange->parser.get().body();
   const size_t previous_size_bytes = body.size();
   if (auto result = exchange->parse_bytes(bytes); !result) return close_connection(result.error());

@@ -22,6 +22,7 @@ class HttpConnection {
  public:
   HttpConnection(AddressSelector& selector, const Address& address);
 
+  const Address& get_address() const { return address_; }
   // Returns the generation that the selector had at the construction.
   uint64_t get_generation() const { return generation_; }
 
@@ -34,12 +35,18 @@ class HttpConnection {
   void post_request(std::string_view target, std::string_view token, SharedBytes body,
                     Callback<HttpResponse> on_response, std::function<void(std::string_view)> on_line = {});
 
+  // Returns when bytes of the response last arrived, or when a call last found that a large request had advanced.
+  MonotonicTime poll_progress_time();
+  // Zero if it is negligible.
+  Duration get_round_trip_time() const;
+
  private:
   struct Exchange;
 
   void handle_data(std::string_view bytes);
   void close_connection(const Error& error);
 
+  Runtime& runtime_;
   Address address_;
   uint64_t generation_;
   std::unique_ptr<Connection> connection_;

@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kMemberListTarget = "/v3/cluster/member/list";
 constexpr Duration kDeniedListInterval = 1h;  // The client logs each denial.
+constexpr Duration kMaxExtraTimeout = 1s;     // Allows two requests on a link with a round trip of 300 ms.
 
 struct Membership {
   std::set<std::string> responder_ids;
@@ -68,7 +69,8 @@ struct MemberCheck::Endpoint {
         address(options.endpoints.front()),
         read_request(serialize_request(MessageCodec(options.key_prefix).encode_get_request(""))),
         client(runtime, network, options),
-        probe(runtime, "etcd member " + options.endpoints.front(), std::bind_front(&Endpoint::read_membership, this)) {}
+        probe(runtime, "etcd member " + options.endpoints.front(), std::bind_front(&Endpoint::read_membership, this),
+              kMaxExtraTimeout) {}
 
   // A member answers the list request from its own state, which the read brings up to date.
   void read_membership(const Callback<void>& callback) {

@@ -9,6 +9,8 @@ namespace {
 
 // Each follower's share of a link of 20 Mbit/s, less a margin.
 constexpr uint64_t kMinTransferBytesPerSecond = 750'000;
+// Entries can wait behind the windows of several other partitions, at a follower's share of such a link.
+constexpr Duration kMaxQueueingDuration = 30s;
 // The other follower may see the leader's connection close this much later, and vote against a failover until then.
 constexpr Duration kMaxCloseSkew = 30ms;
 constexpr Duration kRetryDelayAfterClose = 3ms;
@@ -30,6 +32,14 @@ bool FailureDetector::has_active_link() const {
   return link_ && link_->epoch == get_active_epoch(state_.key.get_record()).number;
 }
 
+// The connection may also be that of a claimant, which sends its carry-over.
+void FailureDetector::poll_slow_transfer() {
+  const PartitionRecord& record = state_.key.get_record();
+  if (link_->epoch >= record.last_claimed_epoch && get_time() - link_->entry_time < kMaxQueueingDuration &&
+      state_.context.link_monitor.is_receiving_slowly(link_->channel))
+    transfer_time_ = get_time();
+}
+
 void FailureDetector::poll_link(Duration check_gap) {
   const MonotonicTime now = get_time();
   if (!link_->channel.is_connected()) {
@@ -47,7 +57,8 @@ void FailureDetector::poll_link(Duration check_gap) {
 }
 
 Duration FailureDetector::get_silence_timeout() const {
-  return std::max(link_->silence_timeout, state_.context.stall_history.get_silence_timeout(get_time()));
+  const ReplicationContext& context = state_.context;
+  return std::max(link_->silence_timeout, context.stall_history.get_silence_timeout(get_time())) + context.link_delay;
 }
 
 MonotonicTime FailureDetector::get_progress_time() const {
@@ -61,7 +72,8 @@ Duration FailureDetector::check_leader() {
   const Duration check_gap = now - std::exchange(last_check_time_, now);
   if (check_gap > timeout / 2 || !context.is_available(context.get_node_status())) postpone_failover(timeout / 2);
   if (has_active_link()) poll_link(check_gap);
-  MonotonicTime deadline = get_progress_time() + timeout;
+  if (link_) poll_slow_transfer();
+  MonotonicTime deadline = get_progress_time() + timeout + context.link_delay;
   if (has_active_link())
     deadline = std::min(deadline, link_->close_time.value_or(link_->receive_time + get_silence_timeout()));
   MonotonicTime probe_time = std::max(deadline, postponed_until_) - get_probe_duration(timeout);
@@ -86,7 +98,8 @@ void FailureDetector::postpone_next_attempt() {
 
 bool FailureDetector::has_working_leader() const {
   const MonotonicTime now = get_time();
-  if (get_progress_time() + state_.context.options.failover_timeout * 2 / 3 <= now) return false;
+  const ReplicationContext& context = state_.context;
+  if (get_progress_time() + (context.options.failover_timeout + context.link_delay) * 2 / 3 <= now) return false;
   return !has_active_link() ||
          (link_->channel.is_connected() && now - link_->receive_time < get_silence_timeout() * 2 / 3);
 }

@@ -33,7 +33,7 @@ class PeerProbe {
  private:
   void send_request(size_t index, bool may_retry) {
     ReplicationContext& context = state_.context;
-    const Duration timeout = context.options.failover_timeout;
+    const Duration timeout = context.options.failover_timeout + context.link_delay;
     const auto on_reply =
         scope_.bind([=, this, deadline = context.get_monotonic_time() + timeout](Result<ProbeReply> reply) {
           // What has reset the leader's connection may have reset this one, and only a new one shows that it is dead.

@@ -10,8 +10,11 @@
 namespace storylog {
 namespace {
 
-// More than an Ethernet frame holds. With the 9 KB of a jumbo frame, the tests delayed failovers on slow links.
-constexpr size_t kPaddingBytes = 1600;
+constexpr size_t kPaddingBytes = 1600;  // More than an Ethernet frame holds.
+constexpr size_t kJumboPaddingBytes = 9216;
+// On a slow link, jumbo echoes would delay the other messages, and so the failovers.
+constexpr Duration kMaxJumboTestDuration = 20ms;
+constexpr Duration kJumboPauseDuration = 5s;
 constexpr Duration kTestInterval = 250ms;
 // After a failure, several peers test at once.
 constexpr Duration kFrequentTestInterval = 60ms;
@@ -58,6 +61,8 @@ void ReachabilityMonitor::handle_tick() {
     context_.slow_leader_hold_down.record_condition(now);
   }
   context_.is_unreachable = now < unreachable_until_;
+  if (now < next_jumbo_time_ && context_.slow_leader_hold_down.was_recently_active(now))
+    next_jumbo_time_ = now + kJumboPauseDuration;
 
   const bool is_frequent = now < frequent_tests_end_ && !context_.is_unreachable;
   if (now < last_request_time_ + (is_frequent ? kFrequentTestInterval : kTestInterval)) return;
@@ -77,8 +82,9 @@ void ReachabilityMonitor::request_test(const NodeEndpoint& peer) {
       kMinTestTimeout + stall_margin + kRoundTripsPerTest * std::ranges::min(round_trip_times_), kMaxTestTimeout);
   // A failover then needs no handshake, and can use a peer that has ceased to accept connections.
   context_.replicate_rpc.open_connection(peer.address);
-  context_.control_rpc.call(peer.address, TestAddressRequest{context_.node.self.address, timeout}, timeout + 1s,
-                            scope_.bind([=, this](const Result<TestAddressReply>& reply) {
+  context_.control_rpc.call(peer.address,
+                            TestAddressRequest{context_.node.self.address, timeout, now >= next_jumbo_time_},
+                            timeout + 1s, scope_.bind([=, this](const Result<TestAddressReply>& reply) {
                               if (reply) handle_test_reply(peer, *reply, now, timeout);
                             }));
 }
@@ -88,8 +94,13 @@ void ReachabilityMonitor::handle_test_reply(const NodeEndpoint& peer, const Test
   const MonotonicTime now = context_.get_monotonic_time();
   const Duration round_trip_time = std::max<Duration>(now - send_time - reply.duration, 0ns);
   round_trip_times_[reply_count_++ % round_trip_times_.size()] = round_trip_time;
+  const bool is_conclusive = reply.is_reachable || is_conclusive_failure(context_, reply, send_time, timeout);
+  const Duration duration = reply.is_reachable ? now - send_time : round_trip_time;
+  if (duration > kMaxJumboTestDuration + 2 * context_.link_delay && !reply.has_stalled &&
+      !context_.has_stalled_since(send_time) && !context_.is_unreachable)
+    next_jumbo_time_ = now + kJumboPauseDuration;
+  if (!is_conclusive) return;
   if (!reply.is_reachable) {
-    if (!is_conclusive_failure(context_, reply, send_time, timeout)) return;
     if (std::ranges::count(history_.list_failing_peers(), peer.name) == 0)
       frequent_tests_end_ = now + kFrequentTestsDuration;
   }
@@ -106,7 +117,7 @@ void ReachabilityMonitor::run_test(const TestAddressRequest& request, const Resp
                           context_.get_monotonic_time() - start_time});
     test_clients_.erase(client);
   };
-  client->call(request.address, EchoRequest{std::string(kPaddingBytes, ' ')},
+  client->call(request.address, EchoRequest{std::string(request.is_jumbo ? kJumboPaddingBytes : kPaddingBytes, ' ')},
                std::clamp(request.timeout, kMinTestTimeout, kMaxTestTimeout), on_reply);
 }
 

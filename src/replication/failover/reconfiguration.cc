@@ -60,12 +60,14 @@ bool is_urgent(ReconfigurationCause cause) {
 // A busy leader needs longer to answer, and a failover on slow disks takes far longer than this anyway.
 Duration get_probe_grace_period(const ReplicationContext& context) {
   const Duration timeout = context.options.failover_timeout;
-  return FailureDetector::get_probe_duration(timeout) +
+  return FailureDetector::get_probe_duration(timeout) + context.link_delay +
          (context.get_expected_disk_delay() > timeout ? timeout / 4 : 0ms);
 }
 
 // The later steps of a takeover send larger messages, so on a slow link each takes longer than the probe.
-Duration get_return_probe_timeout(const ReplicationContext& context) { return get_probe_grace_period(context) / 2; }
+Duration get_return_probe_timeout(const ReplicationContext& context) {
+  return (get_probe_grace_period(context) + context.link_delay) / 2;
+}
 
 }  // namespace
 
@@ -125,7 +127,8 @@ void Reconfiguration::advance_steps() {
   if (claim_duration_ >= kSlowClaimDuration && (step_ == Step::kFence || step_ == Step::kActivate))
     timeout = std::max(kMinSlowStepTimeout, 3 * claim_duration_);
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
-  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
+  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout &&
+      !is_transferring()) {
     return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
   }
   if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
@@ -135,6 +138,12 @@ void Reconfiguration::advance_steps() {
     enter_step(Step::kRecord);
     record_epoch();
   }
+}
+
+// The requests of these steps have timeouts of their own, which exclude slow transfers.
+bool Reconfiguration::is_transferring() const {
+  if (step_ == Step::kCarryOver) return leader_->has_working_follower();
+  return step_ == Step::kFetch && plan_.seal_index + carried_entries_.size() < plan_.log_end;
 }
 
 bool Reconfiguration::is_return_of_slow_leader() const {
@@ -253,6 +262,8 @@ void Reconfiguration::evaluate_probe() {
   // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
   const bool can_catch_up = !is_loss_accepted(initial_version_.record) || catch_up_.check_recoverable();
   std::vector<Candidate> available;
+  // A spare receives no entries, so only the members know that the links are saturated.
+  Duration grace_period = get_probe_grace_period(context);
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (!reply) continue;
     const ReplicaStatus& status = reply->status;
@@ -266,6 +277,7 @@ void Reconfiguration::evaluate_probe() {
       state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
       return abandon_attempt("this keeper must catch up first");
     }
+    grace_period = std::max(grace_period, status.link_delay);
     expected_quorum.add_reply(node.name, {.incarnation = status.incarnation});
     // A keeper whose clock is far behind would refuse this keeper's entries.
     const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
@@ -282,8 +294,8 @@ void Reconfiguration::evaluate_probe() {
   epoch_.members = select_members(initial_version_.record, leader, available);
   const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
   if (must_wait_for_address_test(can_proceed) && can_proceed) return;
-  if (!probe_.is_finished() && !(can_proceed && is_urgent(cause_) &&
-                                 context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
+  if (!probe_.is_finished() &&
+      !(can_proceed && is_urgent(cause_) && context.get_monotonic_time() - step_start_time_ >= grace_period))
     return;
   const bool needs_two_machines = initial_version_.record.failure_domain == FailureDomain::kMachine;
   if (needs_two_machines && epoch_.members.size() == 1 && available.size() > 1)
@@ -349,7 +361,8 @@ void Reconfiguration::send_fence(const NodeEndpoint& node) {
     }
     evaluate_fence_replies();
   };
-  state_.context.call_keeper(node, FenceRequest{state_.key.get_version()}, state_.context.options.failover_timeout * 2,
+  state_.context.call_keeper(node, FenceRequest{state_.key.get_version()},
+                             state_.context.options.failover_timeout * 2 + state_.context.link_delay,
                              scope_.bind(on_reply));
 }
 

@@ -59,6 +59,7 @@ class Reconfiguration {
   void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
   bool holds_last_claim() const;
 
+  bool is_transferring() const;
   bool is_return_of_slow_leader() const;
   bool may_still_be_slow() const;
   bool is_failover_by_non_member() const;

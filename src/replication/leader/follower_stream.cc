@@ -109,8 +109,10 @@ void FollowerStream::handle_error(const Error& error) {
 
 bool FollowerStream::has_failed() const {
   const ReplicationContext& context = state_.context;
-  return has_restarted_ || status_.is_stopping ||
-         context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
+  if (has_restarted_ || status_.is_stopping) return true;
+  // The pending request's timeout decides, because it excludes a slow transfer.
+  if (sent_index_ > synced_index_ && !is_retrying_) return false;
+  return context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
 }
 
 bool FollowerStream::has_much_faster_disk() const {
@@ -122,8 +124,10 @@ bool FollowerStream::has_much_faster_disk() const {
 }
 
 std::optional<Duration> FollowerStream::get_ready_duration() const {
-  const MonotonicTime now = state_.context.get_monotonic_time();
-  if (!ready_since_ || now - last_acknowledgement_time_ > state_.context.options.failover_timeout) return std::nullopt;
+  const ReplicationContext& context = state_.context;
+  const MonotonicTime now = context.get_monotonic_time();
+  if (!ready_since_ || now - last_acknowledgement_time_ > context.options.failover_timeout + context.link_delay)
+    return std::nullopt;
   return now - *ready_since_;
 }
 

@@ -170,6 +170,8 @@ bool Leader::try_suspend_follower(std::string_view node_name) {
 
 bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
 
+bool Leader::has_working_follower() const { return !std::ranges::all_of(followers_, &FollowerStream::has_failed); }
+
 bool Leader::may_displace_followers() const {
   const auto is_normal = [](const auto& follower) { return follower->get_resource_level() == ResourceLevel::kNormal; };
   return may_displace_members(state_.context.resource_level, std::ranges::any_of(followers_, is_normal));

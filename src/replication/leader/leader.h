@@ -53,6 +53,7 @@ class Leader {
   bool are_members_normal_except(std::string_view node_name) const;
 
   bool has_failed_follower() const;
+  bool has_working_follower() const;
   // Returns whether an exhausted follower should leave, provided that another keeper can be the second member.
   bool has_displaceable_follower() const;
   // Returns the follower that should take over now, or null.

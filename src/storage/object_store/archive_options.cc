@@ -88,7 +88,7 @@ std::vector<Setting> ArchiveOptions::list_settings() {
       {STORYLOG_LOCATION_KEY("s3.ca_file"), &s3.ca_file,
        "PEM certificates to trust for https, instead of the system's"},
       {STORYLOG_LOCATION_KEY("s3.timeout"), &s3.timeout,
-       "Timeout of one attempt of a request; each MiB transferred adds a second", "10ms..10m"},
+       "Time without progress that ends one attempt of a request; each MiB of its size adds a second", "10ms..10m"},
   };
 #undef STORYLOG_LOCATION_KEY
 }

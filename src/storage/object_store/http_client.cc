@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <mutex>
+#include <optional>
 #include <system_error>
 #include <vector>
 
@@ -12,6 +13,7 @@
 #include "core/logging.h"
 #include "core/units.h"
 #include "runtime/linux/host_resolver.h"
+#include "storage/download_monitor.h"
 #include "storage/object_store/curl_library.h"
 #include "tls/openssl.h"
 
@@ -20,6 +22,7 @@ namespace {
 
 constexpr size_t kMaxIdleHandleCount = 256;
 constexpr Duration kMaxConnectDuration = 1s;  // While the host has further addresses.
+constexpr Duration kMinSlowDownloadDuration = 100ms;
 constexpr int64_t kTransferBufferBytes = 256 * kKiB;
 
 // A handle keeps its connection open between requests.
@@ -46,6 +49,31 @@ size_t append_to_body(char* data, size_t /*item_bytes*/, size_t size_bytes, void
   return size_bytes;
 }
 
+struct TransferProgress {
+  using Clock = std::chrono::steady_clock;
+
+  Duration timeout;
+  Clock::time_point deadline = Clock::now() + timeout;
+  std::optional<Clock::time_point> download_start;
+  curl_off_t downloaded_bytes = 0;
+  curl_off_t uploaded_bytes = 0;
+};
+
+// libcurl calls it at least once a second. Returning 1 ends the transfer with CURLE_ABORTED_BY_CALLBACK.
+int check_progress(void* context, curl_off_t /*download_bytes*/, curl_off_t downloaded_bytes,
+                   curl_off_t /*upload_bytes*/, curl_off_t uploaded_bytes) {
+  TransferProgress& progress = *static_cast<TransferProgress*>(context);
+  const auto now = TransferProgress::Clock::now();
+  if (std::exchange(progress.uploaded_bytes, uploaded_bytes) != uploaded_bytes)
+    progress.deadline = now + progress.timeout;
+  if (std::exchange(progress.downloaded_bytes, downloaded_bytes) != downloaded_bytes) {
+    progress.deadline = now + progress.timeout;
+    if (!progress.download_start) progress.download_start = now;
+    if (now - *progress.download_start >= kMinSlowDownloadDuration) DownloadMonitor::report_slow_progress();
+  }
+  return now >= progress.deadline ? 1 : 0;
+}
+
 Address get_address(const Endpoint& endpoint) {
   return endpoint.authority != endpoint.host ? endpoint.authority
                                              : endpoint.host + (endpoint.uses_tls ? ":443" : ":80");
@@ -68,8 +96,8 @@ class CurlHttpClient final : public HttpClient {
       const Duration remaining_time = std::max<Duration>(deadline - std::chrono::steady_clock::now(), 1ms);
       CurlHandle handle = acquire_handle();
       const CurlList resolution = set_host_address(handle.get(), (*addresses)[index]);
-      if (!is_last)
-        set_timeout(handle.get(), CURLOPT_CONNECTTIMEOUT_MS, std::min(remaining_time / 2, kMaxConnectDuration));
+      set_timeout(handle.get(), CURLOPT_CONNECTTIMEOUT_MS,
+                  is_last ? remaining_time : std::min(remaining_time / 2, kMaxConnectDuration));
       Result<HttpResponse> response = perform_transfer(handle.get(), request, max_response_bytes, remaining_time);
       if (response) {
         release_handle(std::move(handle));
@@ -129,11 +157,10 @@ class CurlHttpClient final : public HttpClient {
     set_option(handle, option, std::chrono::ceil<std::chrono::milliseconds>(timeout).count());
   }
 
-  void set_connection_options(CURL* handle, Duration timeout) const {
+  void set_connection_options(CURL* handle) const {
     set_option(handle, CURLOPT_PROXY, "");  // Otherwise variables such as https_proxy would apply.
     set_option(handle, CURLOPT_NOSIGNAL, int64_t{1});
     set_option(handle, CURLOPT_HTTP_VERSION, int64_t{CURL_HTTP_VERSION_1_1});
-    set_timeout(handle, CURLOPT_TIMEOUT_MS, timeout);
     set_option(handle, CURLOPT_BUFFERSIZE, kTransferBufferBytes);
     set_option(handle, CURLOPT_UPLOAD_BUFFERSIZE, kTransferBufferBytes);
     if (ca_file_.empty()) return;
@@ -157,7 +184,11 @@ class CurlHttpClient final : public HttpClient {
     const CurlList headers = make_header_list(request.headers);
     ResponseBody body{.curl = curl_, .handle = handle, .max_size_bytes = max_response_bytes};
     std::array<char, CURL_ERROR_SIZE> error_text{};
-    set_connection_options(handle, timeout);
+    TransferProgress progress{timeout};
+    set_connection_options(handle);
+    set_option(handle, CURLOPT_NOPROGRESS, int64_t{0});
+    set_option(handle, CURLOPT_XFERINFOFUNCTION, check_progress);
+    set_option(handle, CURLOPT_XFERINFODATA, &progress);
     set_option(handle, CURLOPT_URL, url.c_str());
     set_option(handle, CURLOPT_CUSTOMREQUEST, request.method.c_str());
     set_option(handle, CURLOPT_HTTPHEADER, headers.get());
@@ -169,6 +200,8 @@ class CurlHttpClient final : public HttpClient {
       set_option(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
     }
     if (const CURLcode code = curl_.easy_perform(handle); code != CURLE_OK) {
+      if (code == CURLE_ABORTED_BY_CALLBACK)
+        return make_error(ErrorCode::kUnavailable, "timeout: no byte was transferred for {}", timeout);
       return make_error(ErrorCode::kUnavailable, "{}: {}", describe_failure(handle, code), error_text.data());
     }
     HttpResponse response{static_cast<unsigned>(get_number(handle, CURLINFO_RESPONSE_CODE)), {}, std::move(body.bytes)};

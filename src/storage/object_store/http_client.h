@@ -38,6 +38,7 @@ class HttpClient {
   virtual const std::string& get_authority() const = 0;
 
   // `request` must be idempotent. A failure to obtain a whole response is kUnavailable.
+  // `timeout` limits the time without progress, and is checked once a second.
   virtual Result<HttpResponse> send_request(const HttpRequest& request, uint64_t max_response_bytes,
                                             Duration timeout) = 0;
 };

@@ -5,6 +5,12 @@
 #include "simulator/log_damage.h"
 
 namespace storylog::simulation {
+namespace {
+
+// The events of most scenarios are small, so only links far below 20 Mbit/s give them slow transfers.
+uint64_t draw_link_rate(SeededRandom& random) { return random.draw_choice<uint64_t>({50'000, 300'000, 2'500'000}); }
+
+}  // namespace
 
 FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, SimulatedCluster& cluster,
                              ClusterOperator& cluster_operator)
@@ -31,6 +37,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
     add_kind(1, {"lose_and_repeat_messages", &FaultInjector::lose_and_repeat_messages});
     add_kind(4, {"degrade_disk", &FaultInjector::degrade_disk});
     add_kind(2, {"degrade_link", &FaultInjector::degrade_link});
+    add_kind(1, {"slow_all_links", &FaultInjector::slow_all_links});
     add_kind(2, {"fill_disk", &FaultInjector::fill_disk});
     add_kind(4, {"damage_disk", &FaultInjector::damage_disk});
     add_kind(3, {"damage_log_ends", &FaultInjector::damage_log_ends});
@@ -156,14 +163,26 @@ void FaultInjector::stall_connections(Host& host, Duration duration) {
 
 void FaultInjector::degrade_link(Host& host, Duration duration) {
   const Duration delay = random_.draw_duration({10ms, 150ms});
+  const uint64_t bytes_per_second = draw_link_rate(random_);
   network_.set_link_faults(host.get_name(), random_.draw_choice<LinkFaults>({
                                                 {.delay = delay},
                                                 {.delay = delay},
                                                 {.incoming_loss_probability = 0.3},
                                                 {.drops_connection_attempts = true},
                                                 {.max_write_bytes = 1400},
+                                                {.bytes_per_second = bytes_per_second},
+                                                {.delay = delay, .bytes_per_second = bytes_per_second},
                                             }));
   schedule_healing(duration + 1s, [this, &host] { network_.set_link_faults(host.get_name(), {}); });
+}
+
+void FaultInjector::slow_all_links(Host& /*host*/, Duration duration) {
+  const LinkFaults faults{.delay = random_.draw_choice<Duration>({0ms, 10ms, 75ms}),
+                          .bytes_per_second = draw_link_rate(random_)};
+  for (Host& host : hosts_) {
+    network_.set_link_faults(host.get_name(), faults);
+    schedule_healing(duration + 1s, [this, &host] { network_.set_link_faults(host.get_name(), {}); });
+  }
 }
 
 void FaultInjector::delay_messages(Host& /*host*/, Duration duration) {

@@ -43,6 +43,7 @@ class FaultInjector {
   void reset_connections(Host& host, Duration duration);
   void stall_connections(Host& host, Duration duration);
   void degrade_link(Host& host, Duration duration);
+  void slow_all_links(Host& host, Duration duration);
   void delay_messages(Host& host, Duration duration);
   void lose_and_repeat_messages(Host& host, Duration duration);
 

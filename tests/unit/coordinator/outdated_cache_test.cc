@@ -53,6 +53,20 @@ TEST_F(OutdatedCacheTest, RemovedRetentionExpiresNothingOnACoordinatorThatReache
   expect_operation_ids(kStory, {"first"});
 }
 
+TEST_F(OutdatedCacheTest, RetentionChangesThroughACoordinatorThatIsFarFromTheMetadataStore) {
+  create_story_with_event(0s);
+  for (size_t index = 0; index < coordinator_names_.size(); ++index) {
+    simulator_.get_metadata().set_machine_delay(coordinator_names_[index], 600ms);
+    simulator_.run_for(15s);
+    use_coordinator(index);
+    const Duration retention = 10h - static_cast<int>(index) * 1h;
+    const Result<StorySummary> summary = call_coordinator(SetRetentionRequest{kStory, retention});
+    ASSERT_THAT(summary, Succeeds());
+    EXPECT_EQ(summary->retention, retention);
+    simulator_.get_metadata().set_machine_delay(coordinator_names_[index], 0ms);
+  }
+}
+
 TEST_F(OutdatedCacheTest, ShortenedRetentionApplies) {
   create_story_with_event(0s);
   cut_off_first_coordinator(false);

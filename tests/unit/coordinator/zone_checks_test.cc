@@ -39,7 +39,7 @@ class ZoneChecksTest : public testing::Test, public ClusterViewBuilder {
     EXPECT_EQ(assess_cluster().tolerates_zone_loss, tolerates_zone_loss);
   }
 
-  CoordinatorOptions options_;
+  CoordinatorOptions options_{.etcd_zones = {"a", "b", "c"}};
   size_t etcd_member_count_ = 3;
 };
 
@@ -102,8 +102,23 @@ TEST_F(ZoneChecksTest, RefusesADrainThatLeavesTheKeepersInOneZone) {
   EXPECT_TRUE(validate_remaining_machines(get_view(), keeper));
 }
 
+TEST_F(ZoneChecksTest, AssumesTheWorstOfEtcdMembersWhoseZoneIsUnknown) {
+  start_zones("abcd");
+  options_.etcd_zones.clear();
+  options_.etcd_endpoints = {"keeper-0:2379", "keeper-1:2379", "keeper-2:2379"};
+  expect_no_problem(true);
+  options_.etcd_endpoints.back() = "elsewhere:2379";
+  expect_no_problem(false);
+  options_.etcd_endpoints = {"load-balancer:2379"};
+  expect_no_problem(false);
+  etcd_member_count_ = 5;
+  options_.etcd_endpoints = {"keeper-0:2379", "keeper-1:2379", "keeper-2:2379", "keeper-3:2379", "elsewhere:2379"};
+  expect_no_problem(true);
+}
+
 TEST_F(ZoneChecksTest, ReportsAZoneWithHalfOfEtcd) {
   start_zones("abca");
+  options_.etcd_zones.clear();
   options_.etcd_endpoints = {"keeper-0:2379", "keeper-1:2379", "keeper-3:2379"};
   expect_problem("etcd loses its quorum with zone \"a\", which has 2 of its 3 members");
   options_.etcd_zones = {"a", "b", "elsewhere"};

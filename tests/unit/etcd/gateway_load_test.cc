@@ -143,6 +143,23 @@ TEST_F(GatewayLoadTest, RequestsSucceedWhileEveryReplyTakesSevenSeconds) {
   EXPECT_TRUE(simulator_.run_until([&] { return has_failed; }, 4s));
 }
 
+TEST_F(GatewayLoadTest, SlowTransfersOutlastTheTimeoutAndAreRarelyRepeated) {
+  constexpr size_t kListingCount = 4;
+  for (int index = 0; index < 900; ++index) member_.keys.insert(fmt::format("/storylog/{:04000}", index));
+  MetadataStore& store = start_client();
+  simulator_.get_network().set_link_faults("client-0", {.delay = 150ms, .bytes_per_second = 2'500'000});
+  simulator_.run_for(1s);
+  for (size_t count = 0; count < kListingCount; ++count) {
+    store.list_keys("", [this](const Result<KeyListing>& listing) {
+      ASSERT_TRUE(listing) << listing.error().message;
+      EXPECT_EQ(listing->entries.size(), member_.keys.size());
+      ++success_count_;
+    });
+  }
+  // One copy of each listing takes 7.7 s.
+  EXPECT_TRUE(simulator_.run_until([this] { return success_count_ == kListingCount; }, 14s));
+}
+
 TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   for (uint64_t index = 0; index < 100'000; ++index) {
     member_.keys.insert(fmt::format("/storylog/stories/lab-{}/story-{}", index % 7, index));

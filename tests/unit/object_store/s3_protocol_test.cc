@@ -3,6 +3,7 @@
 #include <fstream>
 #include <thread>
 
+#include "storage/download_monitor.h"
 #include "storage/object_store/s3_object_store.h"
 #include "storage/object_store/s3_responses.h"
 #include "unit/object_store/store_fixture.h"
@@ -216,6 +217,30 @@ TEST_F(S3ProtocolTest, SignsWithServerTimeAfterSkewError) {
   EXPECT_TRUE(store_->delete_object("x"));
   stop_server();
   EXPECT_THAT(requests_.back(), HasSubstr("x-amz-date: 20200303T04"));
+}
+
+TEST_F(S3ProtocolTest, SlowDownloadOutlastsTheTimeoutAndReportsItsProgress) {
+  constexpr size_t kByteCount = 25;
+  options_.s3.timeout = 2s;
+  const std::unique_ptr<Timer> timer = runtime_.create_timer();
+  std::function<void(size_t)> send_bytes = [&](size_t count) {
+    if (count == 0) return;
+    timer->start(100ms, [&, count] {
+      connections_.back()->write("x", {});
+      send_bytes(count - 1);
+    });
+  };
+  on_request_ = [&] { send_bytes(kByteCount); };
+  start_server({"HTTP/1.1 206 Reason\r\nContent-Length: 25\r\nContent-Range: bytes 0-24/25\r\n\r\n"});
+  DownloadMonitor monitor;
+  EXPECT_FALSE(monitor.has_slow_progress(1min));
+  const Result<std::string> content =
+      monitor.observe_downloads([this] { return store_->read_object("x", 0, kByteCount); });
+  stop_server();
+  ASSERT_TRUE(content) << content.error().message;
+  EXPECT_EQ(*content, std::string(kByteCount, 'x'));
+  EXPECT_EQ(requests_.size(), 1);
+  EXPECT_TRUE(monitor.has_slow_progress(1min));
 }
 
 TEST_F(S3ProtocolTest, SilentServerCausesTimeout) {
