@@ -18,6 +18,7 @@ struct ReplicationOptions {
   uint64_t wal_file_bytes = 64 * kMiB;
   Duration max_wal_file_age = 30s;
   uint64_t catch_up_bytes_per_second = 200 * kMiB;
+  uint64_t mtu_bytes = 0;  // Of the host's interfaces, or zero if it is unknown.
 
   std::vector<Setting> list_settings() {
     return {

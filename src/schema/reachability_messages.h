@@ -33,16 +33,16 @@ struct TestAddressReply {
 };
 
 // Makes a keeper open a new connection to `address`, the sender's, and exchange an EchoRequest that exceeds an MTU of
-// 1,500, or with `is_jumbo` that of a jumbo frame.
+// 1,500 and `mtu_bytes`, up to that of a jumbo frame.
 struct TestAddressRequest {
   static constexpr MethodId kMethod = 184;
   using Reply = TestAddressReply;
 
   Address address;
   Duration timeout{};
-  bool is_jumbo = false;
+  uint64_t mtu_bytes = 0;
 
-  STORYLOG_FIELDS((1, address), (2, timeout), (3, is_jumbo))
+  STORYLOG_FIELDS((1, address), (2, timeout), (3, mtu_bytes))
 };
 
 }  // namespace storylog

@@ -102,6 +102,9 @@ class PrivateNetwork:
         ]
         return self.keep_packets_dropped(matches, hook="input")
 
+    def keep_jumbo_packets_dropped(self, name):
+        return self.keep_large_packets_dropped(name, 8000)
+
     def keep_replies_dropped(self, name):
         """Drops the data that a node sends on accepted connections. It still receives requests."""
         return self.keep_packets_dropped([f"tcp sport {get_port(self.cluster, name)} tcp flags psh"])

@@ -36,7 +36,9 @@ def test_leader_with_slow_link_gives_up_its_partition(run_under_load, network):
             load.wait_for_progress()
 
 
-@pytest.mark.parametrize("fault", ["incoming_packets_lost", "new_connections_dropped", "large_packets_dropped"])
+@pytest.mark.parametrize(
+    "fault", ["incoming_packets_lost", "new_connections_dropped", "large_packets_dropped", "jumbo_packets_dropped"]
+)
 def test_leader_that_is_hard_to_reach_gives_up_its_partition(run_under_load, network, fault):
     with run_under_load(network) as (cluster, load):
         leader = cluster.list_members(BUSIEST_STORY)[0]

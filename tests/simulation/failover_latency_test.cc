@@ -143,7 +143,13 @@ TEST_P(FailoverLatencyTest, LeaderBehindAFirewall) { expect_routing_around({.dro
 
 TEST_P(FailoverLatencyTest, LeaderWithAWrongMtu) { expect_routing_around({.max_write_bytes = 1400}); }
 
-TEST_P(FailoverLatencyTest, LeaderWhosePathDropsJumboFrames) { expect_routing_around({.max_write_bytes = 8000}); }
+struct JumboFrameTest : FailoverLatencyTest {
+  JumboFrameTest() { scenario_.node_options.keeper.replication.mtu_bytes = 9000; }
+};
+
+TEST_P(JumboFrameTest, LeaderWhosePathHasASmallerMtu) { expect_routing_around({.max_write_bytes = 8000}); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, JumboFrameTest, testing::Range(1, 3));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverLatencyTest, testing::Range(1, 5));
 

@@ -125,6 +125,21 @@ class SlowLinkTest : public testing::TestWithParam<Link> {
     }
   }
 
+  // Each request has the default timeout of `storylog status`.
+  void expect_healthy(Duration timeout) {
+    const Timestamp deadline = simulator_.get_time() + timeout;
+    std::optional<std::vector<std::string>> problems;
+    do {
+      problems.reset();
+      simulator_.run_for(1s);
+      session_.call_coordinator(GetClusterStatusRequest{}, 10s, [&](const Result<ClusterStatus>& status) {
+        problems = status ? status->problems : std::vector{status.error().message};
+      });
+      ASSERT_TRUE(simulator_.run_until([&] { return problems.has_value(); }));
+    } while (!problems.value().empty() && simulator_.get_time() < deadline);
+    EXPECT_THAT(problems.value(), IsEmpty());
+  }
+
   uint64_t count_epochs() {
     uint64_t epoch_count = 0;
     for (const KeyValue& entry : simulator_.get_metadata().list_keys(std::string(kPartitionPrefix)).entries)
@@ -202,7 +217,7 @@ TEST_P(SlowServerLinkTest, LargeEventsCauseNoFailoverAndAreMerged) {
   expect_merge(4, 2min);
   EXPECT_EQ(count_epochs(), epoch_count);
   expect_reads(1, 12, ReplayOptions());
-  EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
+  expect_healthy(0s);
 }
 
 TEST_P(SlowServerLinkTest, ALeaderIsReplacedInTheMiddleOfLargeEvents) {
@@ -220,16 +235,46 @@ TEST_P(SlowServerLinkTest, ALeaderIsReplacedInTheMiddleOfLargeEvents) {
   expect_reads(1, 13, ReplayOptions());
 }
 
+TEST_P(SlowServerLinkTest, AClusterStarts) {
+  limit_server_links();
+  for (Host& host : cluster_.get_hosts()) host.process->kill();
+  simulator_.run_for(1s);
+  expect_healthy(1min);
+  append_events(4, 1, 1000);
+  expect_reads(1, 1, ReplayOptions());
+}
+
+TEST_P(SlowServerLinkTest, MergersServeReadersFromTheFilesOfTheirPeers) {
+  append_events(1, 48, 1'000'000);
+  expect_merge(1, 30s);
+  limit_server_links();
+  for (const Host& host : cluster_.get_hosts()) {
+    if (host.role != NodeRole::kMerger) continue;
+    for (const Host& other : cluster_.get_hosts()) {
+      if (other.role == NodeRole::kMerger && &other != &host)
+        simulator_.get_network().cut_link("reader", other.get_name());
+    }
+    expect_reads(2, 48, ReplayOptions{.tier = Tier::kMerged, .timeout = 3s});
+    simulator_.get_network().heal_all();
+  }
+}
+
+TEST_P(SlowServerLinkTest, ALargeBacklogIsMergedOverTheMergersLinks) {
+  for (const Host& host : cluster_.get_hosts()) {
+    if (host.role == NodeRole::kMerger) limit_link(host.get_name(), 0.5);
+  }
+  append_events(1, 120, 1'000'000);
+  expect_merge(1, 20s + compute_transfer_time(3 * 120'000'000));
+}
+
 TEST_P(SlowServerLinkTest, WipedDisksAreRestored) {
   append_events(4, 12, 1'000'000);
   limit_server_links();
   operator_.restart_with_disk(cluster_.get_host("keeper-0"), DiskChange::kWipe);
   expect_merge(4, 2min);
-  Result<void> repaired = operator_.wait_for_repair(2min);
-  ASSERT_TRUE(repaired) << repaired.error().message;
+  expect_healthy(2min);
   operator_.restart_with_disk(cluster_.get_host("merger-0"), DiskChange::kWipe);
-  repaired = operator_.wait_for_repair(3min);
-  ASSERT_TRUE(repaired) << repaired.error().message;
+  expect_healthy(3min);
   expect_reads(1, 12, ReplayOptions());
 }
 

@@ -4,6 +4,7 @@
 #include "server/boot_id.h"
 #include "server/configuration.h"
 #include "server/configuration_check.h"
+#include "server/interface_mtu.h"
 #include "server/server.h"
 
 namespace storylog::cli {
@@ -46,7 +47,10 @@ Result<ServerOptions> resolve_options(const ServerArguments& arguments) {
   const Result<std::string> boot_id = read_boot_id();
   if (!boot_id && options->node.machine.empty() && !options->node.is_single_machine) return boot_id.error();
   if (boot_id) options->node.boot_id = *boot_id;
-  options->node.role = *role;
+  NodeOptions& node = options->node;
+  node.keeper.replication.mtu_bytes =
+      find_largest_mtu(node.advertise_address.empty() ? node.listen_address : node.advertise_address);
+  node.role = *role;
   options->is_insecure = arguments.is_insecure;
   return options;
 }

@@ -25,12 +25,17 @@ const NodeRecord* find_relay(const ClusterView& view, std::string_view keeper_na
 }
 
 // A check may wait for the rest of one attempt on the archive, and then for its own.
-Duration compute_timeout(const ClusterView& view) {
+Duration compute_timeout(const ClusterView& view, RpcClient& client) {
+  // Two requests to a node, and two of that node to a peer or to etcd.
+  constexpr int kRoundTripCount = 4;
   Duration extra_timeout{};
+  Duration round_trip_time{};
   for (const auto& [name, node] : view.nodes) {
-    if (node.status.is_live) extra_timeout = std::max(extra_timeout, node.merger_status.extra_health_timeout);
+    if (!node.status.is_live) continue;
+    extra_timeout = std::max(extra_timeout, node.merger_status.extra_health_timeout);
+    round_trip_time = std::max(round_trip_time, client.get_round_trip_time(node.status.node.address));
   }
-  return kProbeTimeout + 2 * extra_timeout;
+  return kProbeTimeout + 2 * extra_timeout + kRoundTripCount * round_trip_time;
 }
 
 class ClusterProbe {
@@ -161,7 +166,7 @@ class ClusterProbe {
 
   const client::TaskId id_;
   CoordinatorContext& context_;
-  const Duration timeout_ = compute_timeout(context_.cluster.get_view());
+  const Duration timeout_ = compute_timeout(context_.cluster.get_view(), context_.session.get_rpc_client());
   const std::function<void(ProbeResult)> callback_;
   const std::unique_ptr<Timer> timer_;
   size_t pending_count_ = 0;

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kReportTimeout = 4s;
 constexpr Duration kPublishTimeout = 30s;
+// On slow links, later builds would take the bandwidth from the first one, and reach kPublishTimeout before it ends.
+constexpr Duration kMaxPublishDelay = 5s;
 constexpr size_t kMaxPendingRangeCount = 1024;  // Those of a hot story may all wait for tiers.archive_grace.
 constexpr double kClusterSegmentsPerSecond = 300;
 constexpr Duration kMaxMergeDelay = 1min;
@@ -46,14 +48,21 @@ bool StoryPlan::remove_stale_state(MonotonicTime now) {
     return pending_range.extent && !pending_range.extent->is_archived() &&
            now - pending_range.built_at > kPublishTimeout;
   });
+  has_delayed_extent_ = std::ranges::any_of(pending_ranges_, [&](const auto& entry) {
+    const PendingRange& pending_range = entry.second;
+    return pending_range.extent && !pending_range.extent->is_archived() &&
+           now - pending_range.built_at > kMaxPublishDelay;
+  });
   return removed_count > 0;
 }
 
 std::optional<PendingRangeProposal> StoryPlan::propose_pending_range() const {
   Timestamp start = merged_through_;
   auto next_pending_range = pending_ranges_.begin();
-  for (; next_pending_range != pending_ranges_.end() && next_pending_range->first == start; ++next_pending_range)
+  for (; next_pending_range != pending_ranges_.end() && next_pending_range->first == start; ++next_pending_range) {
+    if (has_delayed_extent_ && !next_pending_range->second.extent) return std::nullopt;
     start = next_pending_range->second.end;
+  }
   const bool is_gap = next_pending_range != pending_ranges_.end();
   const Timestamp end = is_gap ? next_pending_range->first : get_mergeable_through();
   const Timestamp oldest_timestamp = std::min(estimate_oldest_timestamp(start), end);

@@ -46,7 +46,7 @@ class StoryPlan {
   uint64_t get_unpublished_bytes() const { return estimate_bytes(merged_through_, Timestamp::max()); }
 
   // Returns the earliest closed range that is in no pending range, if it may have events or lies before another pending
-  // range.
+  // range. While built ones are delayed, it proposes none after one that is being built.
   std::optional<PendingRangeProposal> propose_pending_range() const;
   void start_pending_range(const PendingRangeProposal& proposal, BuildId build);
   // `extent` waits for tiers.archive_grace, so its range stays unfinished. The part after it is proposed again.
@@ -95,6 +95,7 @@ class StoryPlan {
   Timestamp dropped_through_;  // The end of the last unconfirmed extent that was dropped.
   Timestamp lost_through_;
   Timestamp last_loss_at_;
+  bool has_delayed_extent_ = false;  // A built pending range has long been waiting for an earlier one.
 };
 
 }  // namespace storylog

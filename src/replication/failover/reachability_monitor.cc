@@ -10,11 +10,9 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kPaddingBytes = 1600;  // More than an Ethernet frame holds.
-constexpr size_t kJumboPaddingBytes = 9216;
-// On a slow link, jumbo echoes would delay the other messages, and so the failovers.
-constexpr Duration kMaxJumboTestDuration = 20ms;
-constexpr Duration kJumboPauseDuration = 5s;
+// More than an Ethernet frame holds. The 9 KB of a jumbo frame would delay failovers on links too slow to have those.
+constexpr uint64_t kMinPaddingBytes = 1600;
+constexpr uint64_t kMaxPaddingBytes = 9216;
 constexpr Duration kTestInterval = 250ms;
 // After a failure, several peers test at once.
 constexpr Duration kFrequentTestInterval = 60ms;
@@ -61,8 +59,6 @@ void ReachabilityMonitor::handle_tick() {
     context_.slow_leader_hold_down.record_condition(now);
   }
   context_.is_unreachable = now < unreachable_until_;
-  if (now < next_jumbo_time_ && context_.slow_leader_hold_down.was_recently_active(now))
-    next_jumbo_time_ = now + kJumboPauseDuration;
 
   const bool is_frequent = now < frequent_tests_end_ && !context_.is_unreachable;
   if (now < last_request_time_ + (is_frequent ? kFrequentTestInterval : kTestInterval)) return;
@@ -83,7 +79,7 @@ void ReachabilityMonitor::request_test(const NodeEndpoint& peer) {
   // A failover then needs no handshake, and can use a peer that has ceased to accept connections.
   context_.replicate_rpc.open_connection(peer.address);
   context_.control_rpc.call(peer.address,
-                            TestAddressRequest{context_.node.self.address, timeout, now >= next_jumbo_time_},
+                            TestAddressRequest{context_.node.self.address, timeout, context_.options.mtu_bytes},
                             timeout + 1s, scope_.bind([=, this](const Result<TestAddressReply>& reply) {
                               if (reply) handle_test_reply(peer, *reply, now, timeout);
                             }));
@@ -94,13 +90,8 @@ void ReachabilityMonitor::handle_test_reply(const NodeEndpoint& peer, const Test
   const MonotonicTime now = context_.get_monotonic_time();
   const Duration round_trip_time = std::max<Duration>(now - send_time - reply.duration, 0ns);
   round_trip_times_[reply_count_++ % round_trip_times_.size()] = round_trip_time;
-  const bool is_conclusive = reply.is_reachable || is_conclusive_failure(context_, reply, send_time, timeout);
-  const Duration duration = reply.is_reachable ? now - send_time : round_trip_time;
-  if (duration > kMaxJumboTestDuration + 2 * context_.link_delay && !reply.has_stalled &&
-      !context_.has_stalled_since(send_time) && !context_.is_unreachable)
-    next_jumbo_time_ = now + kJumboPauseDuration;
-  if (!is_conclusive) return;
   if (!reply.is_reachable) {
+    if (!is_conclusive_failure(context_, reply, send_time, timeout)) return;
     if (std::ranges::count(history_.list_failing_peers(), peer.name) == 0)
       frequent_tests_end_ = now + kFrequentTestsDuration;
   }
@@ -117,7 +108,8 @@ void ReachabilityMonitor::run_test(const TestAddressRequest& request, const Resp
                           context_.get_monotonic_time() - start_time});
     test_clients_.erase(client);
   };
-  client->call(request.address, EchoRequest{std::string(request.is_jumbo ? kJumboPaddingBytes : kPaddingBytes, ' ')},
+  client->call(request.address,
+               EchoRequest{std::string(std::clamp(request.mtu_bytes, kMinPaddingBytes, kMaxPaddingBytes), ' ')},
                std::clamp(request.timeout, kMinTestTimeout, kMaxTestTimeout), on_reply);
 }
 

@@ -45,7 +45,6 @@ class ReachabilityMonitor {
   MonotonicTime last_request_time_;
   MonotonicTime frequent_tests_end_;
   MonotonicTime unreachable_until_;
-  MonotonicTime next_jumbo_time_;
   std::string failing_peers_;  // When the keeper was last found unreachable.
   std::list<RpcClient> test_clients_;
   CallbackScope scope_;
