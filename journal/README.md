@@ -37,6 +37,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 - [fast-failover](fast-failover.md): Why a silent leader has a shorter, adaptive timeout than one that answers
+- [slow-links](slow-links.md): Timeouts that measure silence, for readers and between servers
 - [gray-failures](gray-failures.md): Why peers test a keeper with new connections, and clients have no vote
 - [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
@@ -46,6 +47,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [keeper-state](keeper-state.md): The keeper's index, id table and snapshots
 - [id-registration](id-registration.md): Order and deduplication on a split story
 - [buffered-ids](buffered-ids.md): Indexing small segments without a file for each
+- [id-eviction](id-eviction.md): Copies of id files in the archive, for idle stories and absent holders
 - [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
@@ -60,6 +62,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [tick](tick.md): One batching interval for writers, entries and pages
 - [tick-by-utilization](tick-by-utilization.md): Spending spare CPU time on latency, and what limits each headline load
+- [steady-path-limits](steady-path-limits.md): Which waits form the tail of each headline load, and what stands in the way
 - [bulk-path](bulk-path.md): Logging compressed batches unchanged
 - [small-request-compression](small-request-compression.md): Dictionaries for small requests
 - [keeper-speed](keeper-speed.md): The first profile of the keeper

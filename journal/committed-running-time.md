@@ -31,6 +31,7 @@ Their nine weakened variants are in `tests/mutation/bugs.toml`, with four more.
 - Each coordinator's mirror syncs one small file a second. With one coordinator, a merger keeps a mirror permanently.
 - A lookup of a story with a retention always waits for a read of etcd. It accepted one that was 10 ms old.
 - `set-retention` needs a read and a write between two steps, so it fails on a coordinator whose round trip to etcd is about a second while the writer's is short.
+  Such a coordinator now passes the request to the writer, if its own read of the story took 200 ms. The change count makes a late copy harmless.
 
 ## What was deleted
 

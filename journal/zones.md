@@ -30,7 +30,8 @@ Two spares were not enough. With one in the lost zone and one in the survivor's 
 | Keep the preference, and report a problem | **Chosen** |
 
 A single coordinator, merger or etcd member is no problem, as it is none for machines, but `tolerated_failure` is then at most `machine`. etcd has no labels, so its members' zones come from
-`etcd.zones` or from nodes on the same hosts. An unknown zone is not reported, since a managed etcd would be unhealthy forever.
+`etcd.zones` or from nodes on the same hosts. An unknown zone is no problem, since a managed etcd would be unhealthy forever. At first it also counted as a zone of its own, so `status`
+claimed `zone` for three members in one rack. It now counts towards the largest zone, which gives `machine` until `etcd.zones` is set.
 
 ## Unequal zones
 

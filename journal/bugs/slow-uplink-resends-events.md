@@ -17,6 +17,6 @@ After 2 s without a received byte, the channel closed the connection too. And th
 **Fix.** A probe's timeout and the channel's silence count only if no pending upload has advanced meanwhile, which the socket's count of unacknowledged bytes shows. A paused leader's host
 acknowledges at once or not at all, so it is noticed as before. The window tolerates a delay of two round trips, if that exceeds 100 ms.
 
-**Not covered.** Other calls still time out behind an upload on their connection, and so do replies on a slow downlink.
+**Replaced.** The writer's own check gave way to [one rule for all calls](../slow-links.md).
 
 **Tests.** `test_an_event_whose_upload_takes_seconds_is_sent_once` and `CongestionWindowTest`.

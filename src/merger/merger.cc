@@ -3,6 +3,7 @@
 #include "core/logging.h"
 #include "merger/ids/id_file_server.h"
 #include "merger/ids/id_maintainer.h"
+#include "merger/ids/id_object_collector.h"
 #include "merger/ids/id_service.h"
 #include "merger/ids/old_id_file_collector.h"
 #include "merger/maintenance/archive_collector.h"
@@ -67,15 +68,19 @@ struct Merger::Components {
   PackScheduler pack_scheduler{tiers};
   PackRequester pack_requester{tiers, policy};
   RollupWriter rollup_writer{tiers, scans};
-  PackCollector pack_collector{tiers, pack_requester, rollup_writer};
+  StatisticsWriter statistics_writer{tiers, scans.get_statistics()};
+  PackCollector pack_collector{tiers, pack_requester, rollup_writer, statistics_writer};
   ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};
   TierReadService read_service{tiers, scans, archive_scrubber};
   IdSectionReader id_sections{tiers};
   IdIndex id_index{tiers};
   IdFileServer id_file_server{tiers, id_index};
-  IdIndexer id_indexer{tiers, id_sections, id_index};
-  IdService id_service{tiers, id_index, id_indexer, scans};
+  IdArchive id_archive{tiers, id_index};
+  IdEvictor id_evictor{tiers, id_index, id_archive};
+  IdObjectCollector id_object_collector{tiers};
+  IdIndexer id_indexer{tiers, id_sections, id_index, id_archive};
+  IdService id_service{tiers, id_index, id_indexer, id_archive, id_evictor, scans};
   IdMaintainer id_maintainer{tiers, id_index, id_indexer};
   OldIdFileCollector old_id_files{tiers};
   LostSegmentService lost_segments{tiers, id_sections};

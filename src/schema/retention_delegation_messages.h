@@ -2,7 +2,7 @@
 
 #include "core/fields.h"
 #include "rpc/message.h"
-#include "schema/admin_messages.h"
+#include "schema/protocol/admin_messages.h"
 
 namespace storylog {
 

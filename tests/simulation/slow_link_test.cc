@@ -7,7 +7,7 @@
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
-#include "schema/merger_messages.h"
+#include "schema/protocol/tier_messages.h"
 #include "simulation/harness/cluster_operator.h"
 
 namespace storylog::simulation {

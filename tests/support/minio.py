@@ -1,5 +1,6 @@
 """Runs a MinIO server on loopback."""
 
+import contextlib
 import os
 import subprocess
 from xml.etree import ElementTree
@@ -12,9 +13,10 @@ SECRET_ACCESS_KEY = "test-secret-key"
 
 
 class MinioServer:
-    def __init__(self, directory, port):
+    def __init__(self, directory, port, log_file=None):
         self.directory = directory
         self.address = f"127.0.0.1:{port}"
+        self.log_file = log_file
         self.process = None
         # MinIO treats each directory in its data directory as a bucket.
         (directory / "data" / BUCKET).mkdir(parents=True)
@@ -40,7 +42,7 @@ class MinioServer:
             "MINIO_ROOT_PASSWORD": SECRET_ACCESS_KEY,
         }
         command = ["minio", "server", "--quiet", "--address", self.address, self.directory / "data"]
-        self.process = subprocess.Popen(command, env=environment)
+        self.process = subprocess.Popen(command, env=environment, stdout=self.log_file, stderr=self.log_file)
 
     def create_temporary_credentials(self):
         """Returns the entries of a credentials file, from the server's security token service."""
@@ -57,3 +59,9 @@ class MinioServer:
     def kill_process(self):
         self.process.kill()
         self.process.wait()
+
+    @contextlib.contextmanager
+    def keep_killed(self):
+        self.kill_process()
+        yield
+        self.start_process()

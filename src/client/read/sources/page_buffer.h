@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "client/read/read_context.h"
-#include "schema/read_messages.h"
+#include "schema/protocol/read_messages.h"
 
 namespace storylog {
 
@@ -19,6 +19,7 @@ struct StorySelection {
   std::optional<Tier> tier;
   StoryIndex index = 0;
   bool skips_lost = false;
+  const SummaryQuery* summary = nullptr;
   Task refresh_layout;
 };
 
