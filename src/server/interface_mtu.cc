@@ -14,7 +14,7 @@ namespace storylog {
 size_t find_largest_mtu(const Address& advertised_address) {
   const bool is_loopback = advertised_address.starts_with("127.") || advertised_address.starts_with("[::1]:") ||
                            advertised_address.starts_with("localhost:");
-  const io::FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const FileDescriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifaddrs* first = nullptr;
   if (!socket || ::getifaddrs(&first) != 0) return 0;
   const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> interfaces(first, ::freeifaddrs);
