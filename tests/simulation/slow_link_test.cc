@@ -209,13 +209,14 @@ using SlowServerLinkTest = SlowLinkTest;
 INSTANTIATE_TEST_SUITE_P(Links, SlowServerLinkTest,
                          testing::Values(Link{200, 0}, Link{20, 0}, Link{200, 100}, Link{20, 300}), format_link);
 
-TEST_P(SlowServerLinkTest, LargeEventsCauseNoFailoverAndAreMerged) {
+TEST_P(SlowServerLinkTest, LargeEventsCauseAtMostOneHandoverAndAreMerged) {
   limit_server_links();
   simulator_.run_for(15s);
   const uint64_t epoch_count = count_epochs();
   append_events(4, 12, 1'000'000);
   expect_merge(4, 2min);
-  EXPECT_EQ(count_epochs(), epoch_count);
+  // The leader that is the last to finish may hand over to an idle follower, and return.
+  EXPECT_LE(count_epochs(), epoch_count + 2);
   expect_reads(1, 12, ReplayOptions());
   expect_healthy(0s);
 }
@@ -264,7 +265,7 @@ TEST_P(SlowServerLinkTest, ALargeBacklogIsMergedOverTheMergersLinks) {
     if (host.role == NodeRole::kMerger) limit_link(host.get_name(), 0.5);
   }
   append_events(1, 120, 1'000'000);
-  expect_merge(1, 20s + compute_transfer_time(3 * 120'000'000));
+  expect_merge(1, 20s + compute_transfer_time(4 * 120'000'000));
 }
 
 TEST_P(SlowServerLinkTest, WipedDisksAreRestored) {

@@ -13,6 +13,8 @@ namespace {
 // A build that reaches either limit stores what it has read, and leaves the rest to a later build.
 constexpr size_t kMaxBuildBytes = 5 * kTargetBuildBytes / 2;
 constexpr Duration kMaxReadDuration = 2s;
+// A single pending range delays no other, and each part of it costs a dozen round trips and the pages in flight.
+constexpr Duration kMaxSingleReadDuration = 8s;
 constexpr size_t kReadConcurrency = 16;
 constexpr size_t kMaxQueuedBuildCount = 16;
 
@@ -74,7 +76,8 @@ void SegmentBuilder::start_builds() {
   while (!queued_builds_.empty() && running_builds_.size() <= tiers_.options.thread_count) {
     running_builds_.splice(running_builds_.end(), queued_builds_, queued_builds_.begin());
     Build& build = running_builds_.back();
-    build.read_deadline = tiers_.get_monotonic_time() + kMaxReadDuration;
+    build.read_deadline =
+        tiers_.get_monotonic_time() + (build.pending_ranges.size() == 1 ? kMaxSingleReadDuration : kMaxReadDuration);
     build.reply.outcomes.resize(build.pending_ranges.size());
     build.readers.resize(build.pending_ranges.size());
     run_concurrent_loop(

@@ -73,7 +73,8 @@ struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
   Duration get_round_trip_time(const Address& member) override {
     for (const auto* connections : {&attempts, &client.idle_connections_[member]}) {
       for (const auto& connection : *connections) {
-        if (connection && connection->get_address() == member) return connection->get_round_trip_time();
+        if (!connection || connection->get_address() != member) continue;
+        if (connection->is_established()) return connection->get_round_trip_time();
       }
     }
     return {};

@@ -58,6 +58,7 @@ HttpConnection::HttpConnection(AddressSelector& selector, const Address& address
       generation_(selector.get_generation()),
       connection_(selector.connect(address)) {
   connection_->set_handlers({
+      .on_connected = [this] { handle_connection(); },
       .on_data = [this](std::string_view bytes) { handle_data(bytes); },
       .on_closed = [this](const Error& error) { close_connection(error); },
   });
@@ -98,6 +99,12 @@ MonotonicTime HttpConnection::poll_progress_time() {
 Duration HttpConnection::get_round_trip_time() const {
   const Duration time = connection_ ? connection_->get_round_trip_time() : 0ns;
   return time >= kMinRoundTripTime ? time : 0ns;
+}
+
+// On a long link, the handshake takes longer than a hedge waits.
+void HttpConnection::handle_connection() {
+  has_connected_ = true;
+  if (exchange_ && get_round_trip_time() > 0ns) exchange_->progress_time = runtime_.get_monotonic_time();
 }
 
 void HttpConnection::handle_data(std::string_view bytes) {

@@ -29,6 +29,7 @@ class HttpConnection {
   // Returns false once the connection has failed. It is true while connecting.
   std::string describe_connect_delay() const { return connection_ ? connection_->describe_connect_delay() : ""; }
   bool is_open() const { return connection_ != nullptr; }
+  bool is_established() const { return is_open() && has_connected_; }
 
   // Requires is_open(). `token` is empty or an etcd authentication token. If `on_line` is given and the status is 200,
   // it gets each line of the body as it arrives, and `on_response` gets the remainder.
@@ -43,12 +44,14 @@ class HttpConnection {
  private:
   struct Exchange;
 
+  void handle_connection();
   void handle_data(std::string_view bytes);
   void close_connection(const Error& error);
 
   Runtime& runtime_;
   Address address_;
   uint64_t generation_;
+  bool has_connected_ = false;
   std::unique_ptr<Connection> connection_;
   std::shared_ptr<Exchange> exchange_;  // Null while no request is outstanding.
   CallbackScope scope_;

@@ -102,7 +102,7 @@ void SimulatedCluster::start_process(Host& host) {
   options.role = *host.role;
   options.name = host.get_name();
   options.zone = host.zone;
-  if (scenario_.zone_count > 0) options.coordinator.etcd_zones = {"zone-0", "zone-1", "zone-2"};
+  if (!host.zone.empty()) options.coordinator.etcd_zones = {"zone-0", "zone-1", "zone-2"};
   options.boot_id = fmt::format("{}/{}", host.machine_name, host.boot_count);
   if (scenario_.has_machine_labels) options.machine = host.machine_name;
   options.keeper.claim_load_observer = std::bind_front(&ClaimLoadChecker::record_load, &workload_.claim_loads);
