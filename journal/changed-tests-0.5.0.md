@@ -155,3 +155,5 @@ Someone other than its author read each of the first three changes.
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Not reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
 | The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
+| `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
+| The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Not reviewed. Each seed now draws other faults |

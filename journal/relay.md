@@ -19,3 +19,5 @@ A delayed copy needed no new rule: every request for a leader was already retrie
 
 **Not replaced.** Four paths between coordinators and mergers remain: `FindLiveMergersRequest`, `DelegatePollingRequest`, the id lookup through a coordinator, and
 `AbandonLostSegmentsRequest`. Each lets the middle node choose the target or do the work, which an opaque relay cannot.
+A second reading confirmed that. Only the id lookup carries another node's reply, and its sender may know no live merger. A relay that accepted any merger as a target would
+also be a proxy from clients to mergers. The first two forward no request at all.

@@ -15,6 +15,8 @@ constexpr Duration kMinReconnectInterval = 2ms;
 constexpr Duration kMaxReconnectInterval = 50ms;
 // TCP retransmission backs off exponentially, so after a network partition a new connection recovers sooner.
 constexpr Duration kMaxSilenceDuration = 2s;
+// The acknowledgements of a slow upload come in bursts, and pause for each retransmission.
+constexpr Duration kMaxUploadGap = 1s;
 constexpr Duration kMinSlowFrameDuration = 5ms;
 constexpr Duration kMinCheckInterval = 10ms;
 constexpr Duration kMinRoundTripTime = 10ms;
@@ -277,6 +279,8 @@ bool ClientChannel::try_postpone_timeout(CallMap::iterator iterator) {
     const MonotonicTime progress_time = has_received_bytes_ ? last_receive_time_ : MonotonicTime::min();
     delay = call.timeout -
             compute_silence(call.upload_time, std::max(call.upload_time, progress_time) + get_round_trip_time());
+    if (!upload_.is_delivered(call.end_offset) && upload_time_ + kMaxUploadGap > now)
+      delay = std::max(delay, upload_time_ + kMaxUploadGap - now);
     if (delay <= 0ns) return false;
     if (progress_time > call.upload_time) send_ping();
     delay = std::min(delay, std::max(kMinCheckInterval, overdue_time / 8));

@@ -24,6 +24,7 @@ class UploadTracker {
 
   // Less than TCP's initial window leaves at once, and is not worth a system call.
   bool needs_samples() const { return is_slow_ || written_offset_ - delivered_offset_ >= kMinSampledBytes; }
+  bool is_delivered(int64_t offset) const { return offset <= delivered_offset_; }
   void start_interval() { interval_offset_ = written_offset_; }
 
   // Ends the interval. If a slow upload has advanced, returns the offset from which it did.

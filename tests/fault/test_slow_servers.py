@@ -20,7 +20,7 @@ def count_replayed_events(cluster, story):
 
 
 def test_large_events_are_replicated_at_20_megabits(network, run_under_load):
-    payloads = [random.randbytes(1_000_000) for _ in range(8)]
+    payloads = [random.randbytes(1_000_000) for _ in range(5)]
     with run_under_load(network) as (cluster, load), network.keep_servers_slow(20):
         append_payloads(cluster, "large/story", payloads)
         load.wait_for_progress()

@@ -70,15 +70,7 @@ struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
     return progress_time - send_time;
   }
 
-  Duration get_round_trip_time(const Address& member) override {
-    for (const auto* connections : {&attempts, &client.idle_connections_[member]}) {
-      for (const auto& connection : *connections) {
-        if (!connection || connection->get_address() != member) continue;
-        if (connection->is_established()) return connection->get_round_trip_time();
-      }
-    }
-    return {};
-  }
+  Duration get_round_trip_time(const Address& member) override { return client.round_trip_times_[member]; }
 
   bool admit_hedge() override {
     if (is_urgent_probe && attempts.size() == 1) return true;
@@ -356,7 +348,11 @@ std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(const Address&
 
 // Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.
 void GatewayClient::prepare_idle_connections() {
-  for (const Address& member : options_.endpoints) idle_connections_[member].push_back(acquire_connection(member));
+  for (const Address& member : options_.endpoints) {
+    std::unique_ptr<HttpConnection> connection = acquire_connection(member);
+    if (connection->is_established()) round_trip_times_[member] = connection->get_round_trip_time();
+    idle_connections_[member].push_back(std::move(connection));
+  }
 }
 
 }  // namespace storylog::etcd

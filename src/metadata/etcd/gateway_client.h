@@ -74,6 +74,7 @@ class GatewayClient {
   NodeHealth health_;
   Address last_endpoint_;
   std::map<Address, std::vector<std::unique_ptr<HttpConnection>>> idle_connections_;
+  std::map<Address, Duration> round_trip_times_;
   std::list<Request> queued_requests_;
   std::list<Request> active_requests_;
   // At most one request whose callback has run. Its attempts stay open, because only a reply tells slow from down.

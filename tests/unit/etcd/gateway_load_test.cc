@@ -148,7 +148,7 @@ TEST_F(GatewayLoadTest, SlowTransfersOutlastTheTimeoutAndAreRarelyRepeated) {
   for (int index = 0; index < 900; ++index) member_.keys.insert(fmt::format("/storylog/{:04000}", index));
   MetadataStore& store = start_client();
   simulator_.get_network().set_link_faults("client-0", {.delay = 150ms, .bytes_per_second = 2'500'000});
-  simulator_.run_for(1s);
+  simulator_.run_for(2s);
   for (size_t count = 0; count < kListingCount; ++count) {
     store.list_keys("", [this](const Result<KeyListing>& listing) {
       ASSERT_TRUE(listing) << listing.error().message;

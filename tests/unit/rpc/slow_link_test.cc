@@ -136,15 +136,24 @@ TEST_F(SlowLinkTest, AnIgnoredRequestTimesOutWhileLaterRepliesKeepArriving) {
 }
 
 TEST_F(SlowLinkTest, AStalledTransferTimesOutAfterItsLastProgress) {
-  const Outcome& download = start_call({.reply_bytes = 16 * kMiB}, 500ms);
-  const Outcome& upload = start_call({}, 500ms, 16 * kMiB);
+  const Outcome& download = start_call({.reply_bytes = 16 * kMiB}, 1500ms);
+  const Outcome& upload = start_call({}, 1500ms, 16 * kMiB);
   simulator.run_for(3s);
   simulator.get_network().isolate_machine("a");
   simulator.run_for(3s);
   for (const Outcome& outcome : {download, upload}) {
     EXPECT_FALSE(outcome.has_succeeded);
-    EXPECT_THAT(outcome.duration, AllOf(Ge(3490ms), Le(3600ms)));
+    EXPECT_THAT(outcome.duration, AllOf(Ge(4490ms), Le(4600ms)));
   }
+}
+
+TEST_F(SlowLinkTest, AShortTimeoutOutlastsAGapInASlowUpload) {
+  start_call({}, 1min, 8 * kMiB);
+  simulator.run_for(1s);
+  simulator.get_network().stall_connections("a", 700ms);
+  const Outcome& outcome = start_call({}, 200ms);
+  simulator.run_for(5s);
+  EXPECT_TRUE(outcome.has_succeeded);
 }
 
 TEST_F(SlowLinkTest, APausedServerIsNoticedWithinTheTimeout) {

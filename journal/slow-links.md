@@ -1,0 +1,65 @@
+# Slow and long links
+
+**Problem.** About 100 fixed timeouts took a transfer that made progress for silence. Readers that shared a link failed while their replies arrived. With 20 Mbit/s between
+servers, 40 events of 1 MB caused 47 new epochs, and three had no result after 120 s.
+
+## One rule in the RPC layer
+
+| Option | Result |
+|---|---|
+| Scale each timeout by the message's size | Not built. A small call waits behind a large one, and a link's share is unknown |
+| Restart a timeout with each byte of the connection | Not built. A request that the server never answers would wait for as long as other replies flow |
+| The server sends progress frames | Not built. They would queue behind the same replies |
+| Restart it, but ping the server once it has passed | **Chosen.** The ping's reply follows all earlier ones, so it proves the silence. It costs nothing until a call is overdue |
+
+An upload's progress is the socket's count of unacknowledged bytes, sampled every 50 ms while over 14 KiB are unanswered. That replaced the writer's own check.
+The round trip is the kernel's, and counts only above 10 ms, so that nothing changes on a fast network.
+
+**Hedges** use the same measure, but ignore small replies: a follower of a paused leader would otherwise wait from the last reply of any partition. Never hedging a transfer
+would leave a reader with a server whose own link is slow. So a client hedges one slow transfer in eight calls, and two more after each hedge that was fast.
+
+**A wrong guess.** A probe of 400 ms was expected to outlast any gap between acknowledgements. With packets of 64 KiB at 1 Mbit/s it did not, and the writer sent its event twice.
+A request that waits behind a slow upload now tolerates gaps of 1 s.
+
+The etcd client has the same rule for each of its connections, and S3 requests time out only without progress. A merger reports a read as queued while it downloads
+slowly from a peer or the archive.
+
+## Replication
+
+The RPC rule alone left the 47 epochs. A carry-over had 2 s for several megabytes, a saturated claimant answered probes later than their 20 ms, and a follower
+needed 750 KB/s in every 20 ms to see progress.
+
+| Option | Result |
+|---|---|
+| Any byte from the leader is progress | Not built. A leader with 1 Mbit/s would stay, although its followers have fast links |
+| The leader judges its own link | Not built. Its answer waits in the queue that it describes |
+| Each keeper extends the failover's timeouts by the delay that it observes | **Chosen**, as for slow disks. It counts requests that take over 40 ms at 200 KB/s or more, and the round trip to the nearest peer |
+
+A pause of a leader is then noticed up to 800 ms later, for 10 s after such a request. A saturated leader can still hand over once to an idle follower, as one with a slow link does.
+
+## Merges
+
+A build read for 2 s, and a built range was dropped after waiting 30 s for an earlier one. On slow links the later builds took the first one's bandwidth, and were then dropped.
+A story now starts no later range while a built one has waited for 5 s, a single range is read for 8 s, and the builds' timeout doubles when it is exceeded.
+In the simulator, three mergers with 20 Mbit/s merge 120 MB in 114 s, or in 164 s with round trips of 300 ms. One link would carry those bytes in 48 s, so builds still waste over half of it.
+
+## Jumbo frames
+
+An echo of 9,216 bytes for every keeper, paused after a slow one, made 8 of 400 schedules of `LowBandwidthLeader` freeze for 303 to 350 ms. The first echo on the slow link
+sufficed. The echo now has the size of the host's MTU, since no other host can send a larger packet.
+
+## Figures
+
+Real processes on a busy machine, one run each. The changes were measured only together, apart from the RPC rule.
+
+| Load | RPC rule alone | All changes |
+|---|---|---|
+| 8 readers of 13 MiB share 100 Mbit/s | All complete in 12.3 s; 118 MiB received | |
+| 40 events of 1 MB, 4 keepers and 3 mergers with 20 Mbit/s each | 47 epochs; 3 events timed out after 120 s | No epoch; 10.2 s |
+
+## Not covered
+
+- A relay does not pass on the progress of its own call, so a client's probe cannot see it.
+- An append's deadline is absolute, because the keeper enforces it.
+- A proxy acknowledges an upload before the server has it.
+- Real round trips of 300 ms between servers ran only in the simulator.
