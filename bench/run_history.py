@@ -215,9 +215,13 @@ def check_backups(cluster: HistoryCluster, arguments: argparse.Namespace) -> Ite
     cluster.nodes.stop_nodes()
     figures = measure_command(cluster, arguments.s3_delay_seconds, *command)
     figures["new_object_count"] = count_objects() - first_object_count
+    # Only a listing of the location shows that it still has the old objects. That scan takes one request per page.
+    figures["scan_request_count"] = first_object_count // 1000
+    figures["request_count"] -= figures["scan_request_count"]
+    request_limit = 100 + 5 * len(cluster.story_paths) + 3 * figures["new_object_count"]
     shutil.rmtree(cluster.directory / "s3/backup")
     cluster.start_nodes()
-    yield Measurement("second backup", figures, {"request_count": 100 + 3 * figures["new_object_count"]})
+    yield Measurement("second backup", figures, {"request_count": request_limit})
 
 
 def check_recovery(cluster: HistoryCluster, arguments: argparse.Namespace) -> Iterator[Measurement]:

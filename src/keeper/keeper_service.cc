@@ -149,7 +149,14 @@ bool KeeperService::is_peer(const Address& address) const {
 
 FeedIndex* KeeperService::find_feed_index(PartitionId partition) {
   PartitionReplica* replica = find_replica(partition);
-  return replica == nullptr ? nullptr : &replica->get_feed_index();
+  return replica == nullptr || has_stopped_feeds_ ? nullptr : &replica->get_feed_index();
+}
+
+void KeeperService::stop_feeds() {
+  has_stopped_feeds_ = true;
+  const std::string message = fmt::format("{} is stopping", context_.node.self.name);
+  for (auto& [partition, replica] : replicas_)
+    replica.get_feed_index().reject_feeds(make_wrong_keeper_rejection(message, replica.get_route()));
 }
 
 Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const {
@@ -219,7 +226,9 @@ bool KeeperService::must_remove_replicas() const {
 
 bool KeeperService::is_cpu_saturated() const {
   constexpr double kSaturatedUtilization = 0.8;
-  return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
+  // A keeper spends spare CPU time on a shorter tick, which it would give up under more load.
+  const double load_factor = context_.tick_selector.compute_load_factor();
+  return load_factor * resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
 }
 
 bool KeeperService::update_excess_holders() {

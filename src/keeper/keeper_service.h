@@ -31,6 +31,11 @@ class KeeperService final : public StateMachineHost {
   DiskReserve get_disk_reserve() const override { return resource_monitor_.get_disk_reserve(); }
   bool must_remove_replicas() const override;
   bool is_cpu_saturated() const override;
+  double get_stolen_cpu_share() const override { return resource_monitor_.get_cpu_meter().get_stolen_share(); }
+
+  // Sends every follow to another replica, and accepts no more. A keeper that has handed a partition over learns of
+  // that late, so its readers would see a stall.
+  void stop_feeds();
 
  private:
   // `get_partition` maps a request to its PartitionId.
@@ -59,6 +64,7 @@ class KeeperService final : public StateMachineHost {
   QuotaFile quota_file_{context_.node.runtime, context_.node.data_directory};
   std::map<PartitionId, PartitionReplica> replicas_;
   std::map<std::string, std::string> excess_holders_;  // See find_excess_holders.
+  bool has_stopped_feeds_ = false;
   FollowService follow_service_{context_.node, [this](PartitionId partition) { return find_feed_index(partition); }};
   FallbackLookupService lookup_service_{context_};
   std::unique_ptr<Timer> release_timer_ = context_.node.runtime.create_timer();
