@@ -1,6 +1,7 @@
 #include "merger/summary/statistics_encoder.h"
 
 #include <array>
+#include <unordered_set>
 
 #include "core/logging.h"
 #include "storage/segment/sealed_record.h"
@@ -22,6 +23,12 @@ constexpr size_t kMaxStatisticsBytes = 64 * kMiB;
 
 SummaryTable create_table(std::vector<std::string> paths, Duration cell) {
   return SummaryTable({std::move(paths), /*groups_by_kind=*/true, /*groups_by_run_id=*/true, cell});
+}
+
+size_t count_runs(const SummaryTable& table) {
+  std::unordered_set<std::string_view> run_ids;
+  for (size_t index = 0; index < table.get_group_count(); ++index) run_ids.insert(table.get_key(index).run_id);
+  return run_ids.size();
 }
 
 // The statistics of one range while they are collected.
@@ -56,7 +63,7 @@ class StatisticsDraft {
     const size_t max_bytes = std::clamp<size_t>(pack.record_bytes / 100, kNegligibleBytes, kMaxBytesWithCells);
     size_t size_bytes = sum_tables(get_encoded_bytes);
     if (size_bytes > max_bytes && has_cells()) {
-      const size_t min_group_count = copy_with_cell(kCells.size() - 1).sum_tables(&SummaryTable::get_group_count);
+      const size_t min_group_count = sum_tables(count_runs);
       while (size_bytes > max_bytes && sum_tables(&SummaryTable::get_group_count) > 2 * min_group_count) {
         *this = copy_with_cell(cell_index_ + 1);
         size_bytes = sum_tables(get_encoded_bytes);

@@ -18,10 +18,13 @@ class StatisticsWriter {
   bool review_pack(const ListedPack& pack, const CatalogRecordPointer& record);
 
  private:
-  // Each yields the object of `pack`.
+  void write_statistics(const Extent& pack, const Callback<void>& callback);
+  // Yields the statistics of a segment from its events, and omitted ones for anything else.
   void derive_statistics(const Extent& pack, const Callback<std::string>& callback);
-  void join_statistics(const Extent& manifest, std::vector<Extent> extents, const Callback<std::string>& callback);
-
+  void load_child(const Extent& child, const Callback<std::string>& callback);
+  // Also deletes the large statistics of packs, once the manifest has its own.
+  void join_children(const Extent& manifest, const std::vector<Extent>& children,
+                     const std::shared_ptr<std::vector<std::string>>& objects, const Callback<void>& callback);
   void upload_statistics(const Extent& pack, const Callback<void>& callback, Result<std::string> object);
 
   Tiers& tiers_;

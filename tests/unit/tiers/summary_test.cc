@@ -65,8 +65,8 @@ class SummaryTest : public TierCluster {
   }
 
   // A third of the events share two supplied timestamps, which the other story gets too.
-  void append_round(size_t event_count, size_t padding_bytes = 0,
-                    const std::vector<std::string>& paths = {kStoryPath}) {
+  void append_round(size_t event_count, size_t padding_bytes = 0, const std::vector<std::string>& paths = {kStoryPath},
+                    size_t run_count = 3) {
     const size_t expected_count = events_.size() + event_count;
     const Timestamp shared_timestamp = session_->estimate_cluster_time();
     std::map<std::string, StoryWriter> writers;
@@ -75,7 +75,7 @@ class SummaryTest : public TierCluster {
           .story = random_.draw_element(paths),
           .operation_id = fmt::format("{:x}", session_->get_runtime().generate_random()),
           .kind = random_.draw_choice({"", "step", "step", "step", "wide"}),
-          .run_id = random_.draw_bool(0.1) ? "" : fmt::format("run-{}", events_.size() / 500 + index % 3)};
+          .run_id = random_.draw_bool(0.1) ? "" : fmt::format("run-{}", events_.size() / 500 + index % run_count)};
       const std::string payload = draw_payload(event, padding_bytes);
       NewEvent appended{payload, event.kind, event.run_id, event.operation_id};
       if (index % 3 == 0) appended.timestamp = shared_timestamp + Duration(index % 2);
@@ -93,9 +93,9 @@ class SummaryTest : public TierCluster {
   }
 
   void archive_rounds(size_t round_count, size_t event_count, size_t padding_bytes = 0,
-                      const std::vector<std::string>& paths = {kStoryPath}) {
+                      const std::vector<std::string>& paths = {kStoryPath}, size_t run_count = 3) {
     for (size_t round = 0; round < round_count; ++round) {
-      append_round(event_count, padding_bytes, paths);
+      append_round(event_count, padding_bytes, paths, run_count);
       simulator_.run_for(4s);
     }
     simulator_.run_for(30s);
@@ -206,6 +206,26 @@ TEST_F(SummaryTest, IsExactInPacksWithSeveralRowGroups) {
   ASSERT_THAT(list_statistics_keys(), testing::Not(IsEmpty()));
   expect_exact_summaries();
   EXPECT_GT(take_coverage_count("merger.statistics_read"), 0);
+}
+
+TEST_F(SummaryTest, AManifestReplacesOnlyTheLargeStatisticsOfItsPacks) {
+  create_stories();
+  archive_rounds(1, 60, 16 * kKiB);
+  archive_rounds(1, 4000, 64, {kStoryPath}, /*run_count=*/40);
+  const std::vector<Extent> packs = get_catalog_record().extents;
+  const std::string small_key = make_pack_key(packs.at(0), kStatisticsSuffix);
+  ASSERT_THAT(list_statistics_keys(), ElementsAre(small_key, make_pack_key(packs.at(1), kStatisticsSuffix)));
+  archive_rounds(14, 20);
+  const std::string manifest_key = make_pack_key(get_catalog_record().extents.at(0), kStatisticsSuffix);
+  ASSERT_THAT(list_statistics_keys(), ElementsAre(small_key, manifest_key));
+  expect_exact_summaries();
+  EXPECT_GT(take_coverage_count("merger.statistics_read"), 0);
+
+  const std::map<std::string, std::string> original_objects = objects_;
+  for (const std::string& key : {small_key, manifest_key}) objects_.erase(key);
+  simulator_.run_for(10s);
+  ASSERT_THAT(list_statistics_keys(), ElementsAre(small_key, manifest_key));
+  EXPECT_TRUE(objects_.at(manifest_key) == original_objects.at(manifest_key));
 }
 
 TEST_F(SummaryTest, CountsNoEventAboveTheTimeThroughWhichAnotherStoryIsComplete) {
