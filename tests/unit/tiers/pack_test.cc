@@ -5,6 +5,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
+#include "merger/summary/statistics.h"
 #include "metadata/keys.h"
 #include "schema/protocol/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
@@ -57,7 +58,12 @@ class Packs : public ArchiveCluster {
     simulator_.run_for(70 * options_.collect_interval + 40 * options_.archive_grace);
     const std::vector<ListedPack> packs = list_story_packs();
     EXPECT_EQ(packs.size(), count_live_packs(get_catalog_record().extents));
-    for (const ListedPack& pack : packs) EXPECT_EQ(pack.objects.size(), pack.name.level > 0 ? 3 : 2);
+    for (const ListedPack& pack : packs) {
+      const bool may_have_statistics =
+          pack.name.is_permanent() && pack.find_object()->size_bytes > kMaxDerivedPackBytes;
+      const size_t statistics_count = may_have_statistics && pack.find_object(kStatisticsSuffix) != nullptr ? 1 : 0;
+      EXPECT_EQ(pack.objects.size(), pack.name.level > 0 ? 4 : 2 + statistics_count);
+    }
   }
 };
 
