@@ -154,5 +154,5 @@ Someone other than its author read each of the first three changes.
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Not reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Not reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
-| `expect_no_garbage` in `pack_test.cc` counts the statistics of packs | Not reviewed. A manifest must have them, a permanent pack above 128 KiB may, and no other pack may |
+| `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Not reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
 | Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Not reviewed. They add checks |

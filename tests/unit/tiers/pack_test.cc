@@ -5,6 +5,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
+#include "merger/files/prefix_rollup.h"
 #include "merger/summary/statistics.h"
 #include "metadata/keys.h"
 #include "schema/protocol/admin_messages.h"
@@ -57,12 +58,15 @@ class Packs : public ArchiveCluster {
     wait_until_archived();
     simulator_.run_for(70 * options_.collect_interval + 40 * options_.archive_grace);
     const std::vector<ListedPack> packs = list_story_packs();
-    EXPECT_EQ(packs.size(), count_live_packs(get_catalog_record().extents));
+    const CatalogRecord record = get_catalog_record();
+    const Extent* last_pack = find_prefix_rollup_pack(record, options_.collect_interval);
+    EXPECT_EQ(packs.size(), count_live_packs(record.extents));
     for (const ListedPack& pack : packs) {
       const bool may_have_statistics =
           pack.name.is_permanent() && pack.find_object()->size_bytes > kMaxDerivedPackBytes;
       const size_t statistics_count = may_have_statistics && pack.find_object(kStatisticsSuffix) != nullptr ? 1 : 0;
-      EXPECT_EQ(pack.objects.size(), pack.name.level > 0 ? 4 : 2 + statistics_count);
+      const size_t prefix_rollup_count = last_pack != nullptr && last_pack->file == pack.name.file ? 1 : 0;
+      EXPECT_EQ(pack.objects.size(), prefix_rollup_count + (pack.name.level > 0 ? 4 : 2 + statistics_count));
     }
   }
 };
