@@ -142,6 +142,8 @@ Someone other than its author read each of the first three changes.
 | `lease_checks.py` accepts a status without its payload if `complete` is false | `claims.md` permits exactly that. Other bytes still fail |
 | The test of stalled HTTP reads sets `http.idle_timeout` to a day | The default closed the reads once a starved run exceeded 60 s. The assertions are the same |
 | The runbook's `claims list` has a timeout of 60 s instead of 10 s | Looser in time, like the file's other calls. It now fails on an error, which it took for an empty list |
+| `AFastClaimAndASlowActivationNeedOneEpoch` is no longer an expected failure | Stricter |
+| `FailoverLatencyTest.LeaderThatOnlyClientsReach` allows 150 ms instead of 230 | Stricter |
 | `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Not reviewed. The assertions are the same, and a slow disk no longer prevents their precondition |
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
 | The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
@@ -149,6 +151,8 @@ Someone other than its author read each of the first three changes.
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |
 | `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Not reviewed. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
+| `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Stricter. The take must win during the outage |
+| `test_cluster_version.py` passes the program to run as an argument | The assertions are the same |
 | `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Not reviewed. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
 | `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Not reviewed. It also requires that another story stays live |
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Not reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
@@ -156,3 +160,10 @@ Someone other than its author read each of the first three changes.
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
 | `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Not reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
 | Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Not reviewed. They add checks |
+| `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Not reviewed. The pages of a large listing now time out after 20 s, and the test needs one timeout |
+| The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
+| `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Not reviewed, and looser. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
+| `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Not reviewed. Stricter: the abandoned events no longer return |
+| `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Not reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |
+| The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Not reviewed. The second names the object |
+| The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Not reviewed, and looser. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |

@@ -36,6 +36,9 @@ class GatewayClient {
 
   // Calls `callback` within 3 s, or up to 20 s while etcd is slow. `target` must outlive the request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
+  // For a request that may keep a member busy for seconds, even after the client has given up. It is hedged late, and
+  // has the longest timeout.
+  void send_expensive_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
 
   // Returns the member that answered last.
   const Address& get_last_endpoint() const { return last_endpoint_; }
@@ -49,6 +52,7 @@ class GatewayClient {
  private:
   struct Request;
 
+  void queue_request(std::string_view target, SharedBytes body, bool is_expensive, Callback<json::object> callback);
   Duration get_request_timeout() const;
   void record_latency(MonotonicTime start_time);
   void start_queued_requests();
@@ -61,8 +65,10 @@ class GatewayClient {
   void prepare_idle_connections();
   void probe_assigned_member();
   void probe_used_members();
+  void probe_election(const Address& member);
   void handle_silence(const Address& member);
-  void observe_term(const json::object& reply);
+  // Returns whether `reply` reveals an election.
+  bool observe_term(const json::object& reply);
   // Restarts the requests that wait for `member`, or all if it is empty.
   void restart_active_requests(const Address& member = {});
 
@@ -87,7 +93,8 @@ class GatewayClient {
   MonotonicTime next_authentication_time_;
   std::string authentication_failure_;  // Empty if the last authentication succeeded.
   std::vector<std::weak_ptr<MemberObserver>> observers_;
-  std::set<Address> probed_members_;  // Those with a pending urgent probe.
+  std::set<Address> probed_members_;          // Those with a pending urgent probe.
+  std::set<Address> election_probe_members_;  // Those with a pending election probe.
   std::map<Address, MonotonicTime> reply_times_;
   SilenceTimeout silence_timeout_;
   uint64_t raft_term_ = 0;

@@ -73,6 +73,14 @@ TEST_P(ObjectStoreContract, ListsEachSubdirectoryOnce) {
   EXPECT_TRUE(store_->list_subdirectories("absent/")->empty());
 }
 
+TEST_P(ObjectStoreContract, DeletionLeavesNoDirectoryOfIdFiles) {
+  ASSERT_TRUE(store_->put_object("ids/story/file", "content"));
+  ASSERT_TRUE(store_->delete_object("ids/story/file"));
+  const Result<std::vector<std::string>> names = store_->list_subdirectories("ids/");
+  ASSERT_TRUE(names);
+  EXPECT_TRUE(names->empty());
+}
+
 TEST_P(ObjectStoreContract, PutsSucceedWhileDeletionsEmptyTheirDirectory) {
   const auto put_and_delete = [this](const std::string& key) {
     for (int round = 0; round < 50; ++round) {
@@ -165,6 +173,22 @@ TEST_F(MinioTest, ChangedBucketListNeverMakesObjectsLookAbsent) {
     expect_unavailable(*store, "settings differ");
     EXPECT_THAT(store->initialize_store(), FailsWith(kInvalidArgument, "member list"));
   }
+}
+
+TEST_F(MinioTest, StoreWithSampledChecksStillFindsThatItsMarkerIsGone) {
+  start_minio({"first"});
+  options_.s3.buckets = {"first"};
+  const auto open_store = [this] { return *create_archive_store(options_, runtime_, {1}, MarkerChecks::kSampled); };
+  EXPECT_THAT(open_store()->put_object("a/0", "x"), FailsWith(kUnavailable, "lacks marker"));
+  ASSERT_TRUE(create_store()->initialize_store());
+  const std::array stores = {open_store(), open_store(), open_store()};
+  for (const auto& store : stores) ASSERT_TRUE(store->list_objects("a/"));
+  const std::string marker_key = LocationOwner::make_archive({1}).make_marker_key(0, 1);
+  ASSERT_TRUE(create_members(options_, runtime_)->front().store->delete_object(marker_key));
+  EXPECT_THAT(stores[0]->read_object("a/0", 0, 1), FailsWith(kUnavailable, "lacks marker"));
+  EXPECT_THAT(stores[1]->check_mounted(), FailsWith(kUnavailable, "lacks marker"));
+  for (int index = 1; index < 32; ++index) ASSERT_TRUE(stores[2]->list_objects("a/"));
+  for (const auto& store : stores) EXPECT_THAT(store->list_objects("a/"), FailsWith(kUnavailable, "lacks marker"));
 }
 
 TEST_F(MinioTest, MarkerOfASecondClusterInAnyBucketIsRefused) {
