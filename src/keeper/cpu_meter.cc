@@ -41,4 +41,8 @@ double CpuMeter::get_tick_utilization() const {
   return std::min(cpu_utilization + KeeperLoad::kStolenTimeWeight * stolen_share_, 1.0);
 }
 
+bool CpuMeter::is_loop_bottleneck() const {
+  return core_count_ < 1.5 || loop_utilization_ > machine_utilization_ / kSaturatedMachineUtilization;
+}
+
 }  // namespace storylog::keeper

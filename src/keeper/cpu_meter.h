@@ -27,6 +27,8 @@ class CpuMeter {
   double get_utilization() const;
   // The same, with the machine's share scaled so that a saturated machine equals a saturated loop.
   double get_tick_utilization() const;
+  // Returns false if the machine has several cores that would saturate before the event loop.
+  bool is_loop_bottleneck() const;
 
  private:
   Duration loop_time_;

@@ -25,6 +25,8 @@ constexpr Duration kStableDuration = 2s;
 constexpr double kMinRisingWorkFactor = 1.1;
 constexpr double kMaxExtrapolationFactor = 1.5;
 
+constexpr Duration kUnalignedLongTick = kLongTick - 1ms;  // See compute_send_delay.
+
 constexpr double kWorkPerRequest = 1.5;
 constexpr double kWorkPerEntry = 60;
 constexpr double kWorkPerRegisteredId = 0.25;
@@ -65,6 +67,9 @@ void TickSelector::count_commit(Duration latency) {
 Duration TickSelector::get_writer_tick(bool is_story_split) const {
   constexpr double kMinBatchedWriterRate = 80;  // From here, kShortTick saves almost half of the requests.
   if (is_idle_) return 0ns;
+  // Writers that send together save a small machine's network much CPU time, but only queue at a busy event loop.
+  const bool is_long_tick_optional = min_level_index_ < level_index_ && get_level().writer_tick == kLongTick;
+  if (is_long_tick_optional && loop_bottleneck_share_ > 0.5) return kUnalignedLongTick;
   const bool saves_requests = is_story_split && compute_writer_rate() >= kMinBatchedWriterRate;
   return std::max(get_level().writer_tick, saves_requests ? kShortTick : 0ns);
 }
@@ -139,7 +144,8 @@ void TickSelector::change_level(size_t level_index) {
   has_exceeded_limit_ = false;
 }
 
-void TickSelector::update_tick(Duration interval, double utilization) {
+void TickSelector::update_tick(Duration interval, double utilization, bool is_loop_bottleneck) {
+  loop_bottleneck_share_ += ((is_loop_bottleneck ? 1 : 0) - loop_bottleneck_share_) / 8;
   update_averages(interval, utilization);
   level_duration_ += interval;
   while (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) change_level(level_index_ + 1);

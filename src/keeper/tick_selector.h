@@ -21,8 +21,9 @@ class TickSelector {
   void count_registration(size_t id_count);
   // `latency` is the time from the creation of a leader's entry until its commit.
   void count_commit(Duration latency);
-  // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper.
-  void update_tick(Duration interval, double utilization);
+  // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper. For
+  // `is_loop_bottleneck`, see CpuMeter.
+  void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false);
 
   // Returns the tick of the log entries.
   Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
@@ -68,7 +69,8 @@ class TickSelector {
   size_t min_level_index_ = 0;
   size_t level_index_ = 0;
   bool is_idle_ = may_be_idle_;
-  Load counts_;  // This and the next are since the last update.
+  double loop_bottleneck_share_ = 0;  // Of the recent updates.
+  Load counts_;                       // This and the next are since the last update.
   std::bitset<16384> writer_hashes_;
   Load rates_;
   double writer_count_ = 0;

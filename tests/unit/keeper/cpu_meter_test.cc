@@ -32,6 +32,12 @@ TEST(CpuMeterTest, TickUtilizationScalesOnlyAMachineWithSeveralCores) {
   EXPECT_NEAR(measure_steady_load(600ms, {.busy = 700ms, .idle = 300ms}).get_tick_utilization(), 0.7, 0.01);
 }
 
+TEST(CpuMeterTest, LoopIsTheBottleneckUnlessSeveralCoresSaturateFirst) {
+  EXPECT_TRUE(measure_steady_load(900ms, {.busy = 20s, .idle = 12s}).is_loop_bottleneck());
+  EXPECT_TRUE(measure_steady_load(800ms, {.busy = 950ms, .idle = 50ms}).is_loop_bottleneck());
+  EXPECT_FALSE(measure_steady_load(430ms, {.busy = 1s, .idle = 1s}).is_loop_bottleneck());
+}
+
 TEST(CpuMeterTest, CountsOtherProcessesOfALargeMachineOnlyIfFewCoresAreIdle) {
   EXPECT_NEAR(measure_steady_load(100ms, {.busy = 26s, .idle = 6s}).get_utilization(), 0.1, 0.01);
   const CpuMeter meter = measure_steady_load(100ms, {.busy = 31s, .idle = 1s});

@@ -29,7 +29,7 @@ class TickSelectorTest : public testing::Test {
       utilization_ =
           request_rate * 20e-6 + event_rate * 10e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
       const Ticks previous_ticks = get_ticks();
-      selector_.update_tick(100ms, std::min(utilization_, 1.0));
+      selector_.update_tick(100ms, std::min(utilization_, 1.0), is_loop_bottleneck_);
       if (get_ticks() != previous_ticks) ++change_count_;
     }
     return get_ticks();
@@ -37,6 +37,7 @@ class TickSelectorTest : public testing::Test {
 
   Duration commit_latency_ = 1ms;
   double entry_seconds_ = 250e-6;
+  bool is_loop_bottleneck_ = false;
   double utilization_ = 0;
   int change_count_ = 0;
   TickSelector selector_{0ms};
@@ -61,6 +62,16 @@ TEST_F(TickSelectorTest, WritersWaitOnlyWhileTheKeeperLacksCpuTime) {
 TEST_F(TickSelectorTest, SparseWritersGetTheirLatencyBackAfterABurst) {
   EXPECT_EQ(apply_load(2000, 25), kLongTicks);
   EXPECT_EQ(apply_load(1000, 25, 20s).second, kMinTick);
+}
+
+TEST_F(TickSelectorTest, WritersOfASaturatedEventLoopDoNotSendTogether) {
+  is_loop_bottleneck_ = true;
+  const auto [entry_tick, writer_tick] = apply_load(400, 200);
+  EXPECT_EQ(entry_tick, kLongTick);
+  EXPECT_GT(writer_tick, kShortTick);
+  EXPECT_EQ(compute_send_delay(Timestamp(5ms), writer_tick), writer_tick);
+  selector_ = TickSelector(kLongTick);
+  EXPECT_EQ(apply_load(400, 200), kLongTicks);
 }
 
 TEST_F(TickSelectorTest, SlowCommitsLengthenOnlyTheSlots) {
