@@ -79,7 +79,7 @@ the gather needs punctual slots and was measured with it.
 
 ## Against 0.4.0
 
-e52b9f89 and 6294de4a alternated, both with the newer scripts. [Performance](../docs/performance.md#version-050) has the table. The newer commit also has
+e52b9f89 and 6294de4a alternated, both with the newer scripts. [A later entry](steady-path-limits.md) has the causes of what remained. The newer commit also has
 `occurred_at`, the writer's new queue and the new failure detector.
 
 ```sh
