@@ -13,7 +13,7 @@ class FollowPacer {
   // Takes the fields of a FeedUpdate that has events for the follow.
   void record_events(Timestamp partition_clock, Duration page_interval) {
     constexpr Duration kMaxPrediction = 1s;
-    constexpr Duration kIntervalLifetime = 1s;
+    constexpr Duration kIntervalLifetime = 3 * kMaxPageInterval;
     if (page_interval >= page_interval_ || partition_clock >= interval_end_) {
       page_interval_ = std::clamp<Duration>(page_interval, 0ns, kMaxPageInterval);
       interval_end_ = partition_clock + kIntervalLifetime;
