@@ -27,6 +27,7 @@ With 60 stories of a month, 900 agents on three mergers had no failure, and took
 `latest` reads a table for each extent of the catalog record. Their number is the sum of the hexadecimal digits of the pack count, which is 7 for 772
 and 25 for 9,400, and never above 15 per digit. The other two misses are fixed costs. Of 139 requests of one `archive replay`, 7 read packs, 44 the metadata's recent
 changes, and 48 the archive's marker, which is read before and after each listing and write.
+[Both were fixed](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) afterwards.
 
 ## Not measured
 

@@ -47,13 +47,14 @@ The [history benchmark](history-benchmark.md) counted 116 requests for `archive 
 |---|---|
 | A bucket's marker is checked around every 32nd request, and once before the command relies on its results | 45 of a replay's 48 checks, and two of three requests for each put and listing |
 | A command reads each mirror object once | Half of a replay's reads of the mirror, and two of four in a backup |
+| The check for mixed histories skips the superseded changes of a current release, and the others are read concurrently | Up to ten minutes of changes: 35 objects here |
 | One listing of the location serves a story's subtrees and new packs | Up to three listings per story |
 
 The first sampler skipped 31 checks after each successful one. With 256 threads, every request that began during a check made its own, and half of the puts still had one.
 The cluster, restores, deletions and directories keep their checks: a marker fences a superseded cluster, and a directory can be unmounted and mounted again.
 
 A backup also needs about three requests for each story, even an idle one, so its limit in the benchmark has five per story, like that of `recover`.
-What remains of the fixed cost is the mirror's superseded objects, up to 35 here, which the check for mixed histories reads. [Sizing](../docs/operator/sizing.md#a-year-of-history) has the totals.
+Both commands still read each change since the mirror's last snapshot, which made a replay take 37 or 83 requests, depending on how long the cluster had run. A snapshot now follows 32 changes instead of 128, or more if the metadata exceeds 1 MiB. [Sizing](../docs/operator/sizing.md#a-year-of-history) has the totals.
 
 ## Mixed histories of 0.4.0
 

@@ -1,7 +1,9 @@
 #include "recovery/archived_metadata.h"
 
 #include "clock/saved_time.h"
+#include "recovery/parallel_calls.h"
 #include "recovery/read_cache_store.h"
+#include "storage/object_keys.h"
 
 namespace storylog {
 namespace {
@@ -31,6 +33,21 @@ Result<void> check_single_history(ObjectStore& store, const MirrorObject& newest
     last_revision = revision;
     last_time = time;
     return {};
+  });
+}
+
+// load_mirror reads the changes after the last snapshot one at a time, and reports their errors.
+void prefetch_changes(ReadCacheStore& store) {
+  constexpr size_t kThreadCount = 32;
+  const Result<std::vector<ObjectInfo>> listing = list_mirror_keys(store);
+  if (!listing) return;
+  const auto snapshot = std::find_if(listing->rbegin(), listing->rend(), [](const ObjectInfo& object) {
+    return matches_key_pattern(object.key, "metadata/########-################-0000000000000000-################");
+  });
+  const std::span<const ObjectInfo> changes(snapshot.base(), listing->end());
+  std::ignore = call_in_parallel(changes.size(), kThreadCount, [&](size_t index) -> Result<void> {
+    const Result<std::string> content = store.read_object(changes[index].key, 0, changes[index].size_bytes);
+    return content ? Result<void>() : content.error();
   });
 }
 
@@ -66,6 +83,7 @@ Result<void> check_unmixed(ObjectStore& store, const MirrorObject& newest) {
 
 Result<MirrorObject> load_archived_metadata(ObjectStore& archive, MirrorTruncation* truncation) {
   ReadCacheStore store(archive, "metadata/");
+  prefetch_changes(store);
   Result<std::optional<MirrorObject>> mirror = load_mirror(store, truncation);
   if (!mirror) return mirror.error();
   if (!*mirror) {

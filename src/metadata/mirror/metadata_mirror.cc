@@ -11,7 +11,7 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kMaxSnapshotAge = 5min;
 constexpr Duration kAuditInterval = 1h;
 constexpr uint64_t kObjectOverheadBytes = 32 * kKiB;  // Bounds the number of small objects after a snapshot.
-constexpr uint64_t kMinChangeBytes = 4 * kMiB;
+constexpr uint64_t kMinChangeBytes = kMiB;            // Each offline command reads all changes after the last snapshot.
 constexpr size_t kMaxWaiterCount = 16'384;
 
 MirrorObject make_snapshot(const KeyListing& listing) {

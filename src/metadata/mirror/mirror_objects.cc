@@ -222,6 +222,15 @@ Result<void> visit_mirror_history(ObjectStore& store, const MirrorObject& newest
   if (!objects) return objects.error();
   std::erase_if(*objects,
                 [&](const ListedObject& object) { return object.position.generation != newest.position.generation; });
+  // A writer of verified mirrors starts with a snapshot, so the superseded changes show no other history than those do.
+  const auto snapshot = std::find_if(objects->rbegin(), objects->rend(), [](const ListedObject& object) {
+    return !object.base_revision && !object.info.key.ends_with(kTemporaryKeySuffix);
+  });
+  if (newest.is_verified && !newest.is_truncated && snapshot != objects->rend()) {
+    std::erase_if(*objects, [position = snapshot->position](const ListedObject& object) {
+      return object.base_revision && object.position < position;
+    });
+  }
   std::vector<std::future<Result<std::optional<MirrorObject>>>> reads;
   for (size_t index = 0; index < objects->size(); ++index) {
     while (reads.size() < std::min(index + kReadConcurrency, objects->size())) {

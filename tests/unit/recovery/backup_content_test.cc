@@ -339,7 +339,8 @@ class BackupHistoryTest : public testing::Test {
     const MirrorObject object{.position = {recovery ? 1U : 0U, {revision}},
                               .base_revision = {base_revision},
                               .values = {{kSavedTimeKey, serialize_versioned(SavedTimeRecord{make_time(seconds)})}},
-                              .recovery = recovery};
+                              .recovery = recovery,
+                              .is_verified = is_verified_};
     return write_mirror_object(store_, object)->key;
   }
 
@@ -352,7 +353,19 @@ class BackupHistoryTest : public testing::Test {
 
   Simulator simulator_;
   SimulatedObjectStore& store_ = simulator_.get_object_store();
+  bool is_verified_ = false;
 };
+
+TEST_F(BackupHistoryTest, VerifiedMirrorIsCheckedWithoutItsSupersededChanges) {
+  is_verified_ = true;
+  store_saved_time(0, 10, 10);
+  for (uint32_t revision = 10; revision < 100; ++revision) store_saved_time(revision, revision + 1, 20);
+  store_saved_time(0, 100, 20);
+  EXPECT_EQ(get_verification_error(), "");
+  EXPECT_LT(store_.get_read_count(), 10);
+  store_saved_time(0, 50, 30);  // The first snapshot after a rollback.
+  expect_refusal();
+}
 
 TEST_F(BackupHistoryTest, LaterSnapshotWithALowerRevisionIsRefused) {
   for (uint32_t revision = 100; revision < 200; ++revision) store_saved_time(0, revision, 20);
