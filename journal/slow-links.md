@@ -56,10 +56,15 @@ Real processes on a busy machine, one run each. The changes were measured only t
 |---|---|---|
 | 8 readers of 13 MiB share 100 Mbit/s | All complete in 12.3 s; 118 MiB received | |
 | 40 events of 1 MB, 4 keepers and 3 mergers with 20 Mbit/s each | 47 epochs; 3 events timed out after 120 s | No epoch; 10.2 s |
+| The same, with 2% of the large packets lost | | No epoch; 10.5 s |
+| 240 such events at 200 Mbit/s | Two handovers; 15.3 s | Two handovers; 11.1 s |
+| 64 readers of 13 MiB share 1 Gbit/s | | All complete; 940 MiB received |
+| 16 such readers share 20 Mbit/s | | All complete in 100 s; 229 MiB received |
+| 4 readers of 12 MB, with a timeout of 3 s, from a MinIO behind 20 Mbit/s | | All complete in 28 s |
 
 ## Not covered
 
 - A relay does not pass on the progress of its own call, so a client's probe cannot see it.
 - An append's deadline is absolute, because the keeper enforces it.
 - A proxy acknowledges an upload before the server has it.
-- Real round trips of 300 ms between servers ran only in the simulator.
+- Real round trips of 300 ms between servers ran only in the simulator, and no slow link was tried with TLS.
