@@ -96,6 +96,26 @@ def test_pack_that_is_zeroed_below_the_page_cache_is_not_published(mounted_image
     assert replay_payloads(cluster, STORY, "--tier=archive") == ["first"]
 
 
+def test_accept_loss_gives_up_a_named_object_whose_summary_exists(start_cluster):
+    cluster = start_cluster(settings=SHORT_GRACE)
+    archive_event(cluster, "lost")
+    wait_until_packed(cluster)
+    cluster.stop_nodes()
+    packs = list(cluster.directory.glob("archive/packs/*/*/*.pack"))
+    for path in packs:
+        path.unlink()
+    cluster.start_nodes()
+    wait_until(lambda: f"{STORY} [" in get_problems(cluster))
+
+    refusal = cluster.run_client_command("story", "accept-loss", STORY, "--object=packs", expected_status=None)
+    assert b"INVALID_ARGUMENT" in refusal.stdout
+    objects = [f"--object={path.relative_to(cluster.directory / 'archive')}" for path in packs]
+    cluster.run_client_command("story", "accept-loss", *objects, STORY, "--timeout=60s")
+
+    cluster.run_client_command("status", "--wait=60s")
+    assert b"DATA_LOSS" in cluster.run_client_command("replay", STORY, expected_status=1).stdout
+
+
 def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
     cluster = start_cluster(settings=SHORT_GRACE)
     holder = (STORY, "launch", "--owner=first", "--generation=1")

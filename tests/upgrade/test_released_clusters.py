@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 
+from support.backups import BackupLocation
 from support.cli import run_storylog
 from support.recovery import kill_all_nodes
 from support.streaming import read_record, stream_command
@@ -171,6 +172,36 @@ def test_released_archive_becomes_packs_although_the_migration_is_interrupted(re
         shutil.rmtree(directory)
     cluster.start_nodes()
     check_cluster(cluster, record)
+
+
+@pytest.mark.parametrize("archive_name", sorted(path.name for path in ARCHIVE_DIRECTORY.glob("*-killed.*")))
+def test_archive_and_its_backups_are_readable_in_an_interrupted_migration(tmp_path, archive_name):
+    with unpack_cluster(ARCHIVE_DIRECTORY / archive_name, tmp_path / "cluster") as (cluster, record):
+        archive = cluster.directory / "archive"
+        location = BackupLocation.in_directory(tmp_path / "backups", archive)
+        old_objects = list(archive.glob("segments/*/*.segments"))
+        cluster.start_nodes(FAST_TIERS)
+        for story, (*_, verdict) in record["replays"].items():
+            appended = cluster.run_client_command("append", story, "new").record
+            assert appended["timestamp"] >= verdict["end"]
+            cluster.wait_for_watermark_above(story, "archived_through", appended["timestamp"])
+
+        def check_archive_and_backup():
+            run_storylog("archive", "verify", *location.options)
+            name = location.create_backup()
+            location.run_command("verify", name)
+            for story, (*events, verdict) in record["replays"].items():
+                for source in ([], [f"--backup={name}"]):
+                    replay = run_storylog(
+                        "archive", "replay", story, f"--end={verdict['end']}", *source, *location.options
+                    )
+                    assert replay.records[:-1] == events
+
+        wait_until(lambda: not all(path.exists() for path in old_objects), timeout_seconds=180)
+        kill_all_nodes(cluster)
+        check_archive_and_backup()
+        cluster.start_nodes()
+        check_archive_and_backup()
 
 
 def test_released_shards_keep_their_ids_when_a_join_and_a_split_change_the_routing(released):
