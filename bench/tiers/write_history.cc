@@ -97,7 +97,7 @@ class StoryHistoryWriter {
         write_files(encode_pack(story_, {&source, 1}, {segment}, kPermanentGeneration, make_file_id()));
     STORYLOG_CHECK(append_extent(record_, extent));
     contents_[extent.file] = {std::move(run_table), std::move(records),
-                              write_statistics(extent, *encode_pack_statistics(extent, segment))};
+                              write_statistics(extent, *encode_pack_statistics(extent, {&segment, 1}))};
   }
 
   // Returns whether any were due.

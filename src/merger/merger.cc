@@ -64,11 +64,11 @@ struct Merger::Components {
   StoryRetirer story_retirer{tiers};
   CopyVerifier verifier{tiers};
   ArchiveHealthCheck archive_health{tiers};
-  PackBuilder pack_builder{tiers};
+  StatisticsWriter statistics_writer{tiers, scans.get_statistics()};
+  PackBuilder pack_builder{tiers, statistics_writer};
   PackScheduler pack_scheduler{tiers};
   PackRequester pack_requester{tiers, policy};
   RollupWriter rollup_writer{tiers, scans};
-  StatisticsWriter statistics_writer{tiers, scans.get_statistics()};
   PackCollector pack_collector{tiers, pack_requester, rollup_writer, statistics_writer};
   ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kMaxQueuedBuildCount = 32;
 constexpr size_t kMaxRunningBuildCount = 16;
-// Of the sources, unless one build exceeds it alone. A build needs twice their size in memory.
+// Of the sources, unless one build exceeds it alone. A build needs up to three times their size in memory.
 constexpr uint64_t kMaxRunningBytes = 160 * kMiB;
 constexpr size_t kFetchConcurrency = 8;
 
@@ -53,7 +53,7 @@ void merge_run_tables(Tiers& tiers, const Manifest& manifest, const std::functio
 
 }  // namespace
 
-PackBuilder::PackBuilder(Tiers& tiers) : tiers_(tiers) {
+PackBuilder::PackBuilder(Tiers& tiers, StatisticsWriter& statistics) : tiers_(tiers), statistics_(statistics) {
   tiers.server.register_handler<BuildPackRequest>(std::bind_front(&PackBuilder::enqueue_build, this));
 }
 
@@ -104,7 +104,11 @@ void PackBuilder::build_pack(Build& build) {
       return remove_build(build);
     }
     STORYLOG_COVER("merger.pack_sources_read");
-    auto encode = [request = build.request, segments = std::move(build.segments)](SegmentFileId file) mutable {
+    if (build.request.plan.generation == kPermanentGeneration)
+      build.kept_segments = std::make_shared<const std::vector<EncodedSegment>>(std::exchange(build.segments, {}));
+    auto encode = [request = build.request, segments = std::move(build.segments),
+                   kept = build.kept_segments](SegmentFileId file) mutable {
+      if (kept) segments = *kept;
       return encode_pack(request.story, request.plan.sources, std::move(segments), request.plan.generation, file);
     };
     tiers_.uploads.upload_file(std::move(encode), std::bind_front(&PackBuilder::finish_build, this, std::ref(build)));
@@ -123,6 +127,7 @@ void PackBuilder::build_manifest(Build& build) {
 
 void PackBuilder::finish_build(Build& build, const Result<SegmentFileTable>& table) {
   table ? build.responder.send_reply({table->entries.front().extent}) : build.responder.send_error(table.error());
+  if (table && build.kept_segments) statistics_.add_pack(table->entries.front().extent, build.kept_segments);
   remove_build(build);
 }
 

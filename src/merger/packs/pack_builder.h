@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "merger/summary/statistics_writer.h"
 #include "merger/tiers.h"
 #include "schema/pack_messages.h"
 
@@ -10,7 +11,7 @@ namespace storylog {
 // Serves BuildPackRequest: verifies the sources, concatenates or lists them, and uploads the result.
 class PackBuilder {
  public:
-  explicit PackBuilder(Tiers& tiers);
+  PackBuilder(Tiers& tiers, StatisticsWriter& statistics);
 
  private:
   struct Build {
@@ -19,6 +20,7 @@ class PackBuilder {
     uint64_t size_bytes = 0;
     std::vector<EncodedSegment> segments;  // Indexed like the sources.
     BuildPackReply reply;
+    SegmentListPointer kept_segments;  // Those of a permanent pack, for its statistics.
   };
 
   void enqueue_build(BuildPackRequest request, const Responder<BuildPackReply>& responder);
@@ -29,6 +31,7 @@ class PackBuilder {
   void remove_build(const Build& build);
 
   Tiers& tiers_;
+  StatisticsWriter& statistics_;
   std::list<Build> queued_builds_;
   std::list<Build> running_builds_;
   uint64_t running_bytes_ = 0;

@@ -118,6 +118,24 @@ class StatisticsDraft {
   std::map<std::string, Kind, std::less<>> kinds_;
 };
 
+// Returns false if the draft cannot take the events.
+Result<bool> add_blocks(StatisticsDraft& draft, const EncodedSegment& segment, const BlockRead& read) {
+  if (read.is_oversized()) return false;
+  std::string bytes;
+  for (const ByteRange& range : read.ranges) bytes += get_section(segment.bytes, range);
+  StatisticsDraft::Kind* kind = nullptr;
+  std::string_view kind_name;
+  bool has_too_many_kinds = false;
+  const auto add_event = [&](const EventView& event, uint32_t rank) {
+    if (kind == nullptr || event.kind != kind_name) kind = draft.find_or_add_kind(kind_name = event.kind);
+    has_too_many_kinds |= kind == nullptr;
+    if (kind != nullptr) kind->aggregator.add_event(event, rank);
+  };
+  if (auto visited = visit_block_events(read, bytes, {}, /*needs_payloads=*/true, add_event); !visited)
+    return visited.error();
+  return !has_too_many_kinds && draft.limit_memory();
+}
+
 // Adds the kind with the paths whose values every child knows. Returns false if the draft has too many kinds.
 bool add_joined_kind(StatisticsDraft& draft, const std::string& name, std::span<const KindStatistics* const> children) {
   std::vector<std::string> paths;
@@ -154,23 +172,14 @@ Result<void> add_child(StatisticsDraft& draft, const StatisticsIndex& index, std
 
 }  // namespace
 
-Result<std::string> encode_pack_statistics(const Extent& pack, const EncodedSegment& segment) {
+Result<std::string> encode_pack_statistics(const Extent& pack, std::span<const EncodedSegment> segments) {
   StatisticsDraft draft;
-  for (const BlockRead& read : plan_block_reads(segment.index, {})) {
-    if (read.is_oversized()) return encode_omitted_statistics(pack);
-    std::string bytes;
-    for (const ByteRange& range : read.ranges) bytes += get_section(segment.bytes, range);
-    StatisticsDraft::Kind* kind = nullptr;
-    std::string_view kind_name;
-    bool has_too_many_kinds = false;
-    const auto add_event = [&](const EventView& event, uint32_t rank) {
-      if (kind == nullptr || event.kind != kind_name) kind = draft.find_or_add_kind(kind_name = event.kind);
-      has_too_many_kinds |= kind == nullptr;
-      if (kind != nullptr) kind->aggregator.add_event(event, rank);
-    };
-    if (auto visited = visit_block_events(read, bytes, {}, /*needs_payloads=*/true, add_event); !visited)
-      return visited.error();
-    if (has_too_many_kinds || !draft.limit_memory()) return encode_omitted_statistics(pack);
+  for (const EncodedSegment& segment : segments) {
+    for (const BlockRead& read : plan_block_reads(segment.index, {})) {
+      const Result<bool> is_added = add_blocks(draft, segment, read);
+      if (!is_added) return is_added.error();
+      if (!*is_added) return encode_omitted_statistics(pack);
+    }
   }
   return draft.encode_object(pack);
 }

@@ -7,7 +7,7 @@
 namespace storylog {
 
 // Each returns a whole object, or kDataLoss if its input is damaged.
-Result<std::string> encode_pack_statistics(const Extent& pack, const EncodedSegment& segment);
+Result<std::string> encode_pack_statistics(const Extent& pack, std::span<const EncodedSegment> segments);
 // `children` are the objects of the manifest's `extents` that have events.
 Result<std::string> encode_manifest_statistics(const Extent& manifest, std::span<const Extent> extents,
                                                std::span<const std::string> children);

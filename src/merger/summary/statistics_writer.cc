@@ -9,6 +9,7 @@ namespace {
 
 constexpr size_t kBuildConcurrency = 2;
 constexpr size_t kMaxQueuedBuildCount = 1024;
+constexpr uint64_t kMaxAddedBytes = 256 * kMiB;
 constexpr size_t kChildConcurrency = 4;
 
 // With thousands of active runs, the statistics of a pack have a fifth of its size, and those of its manifest not much
@@ -25,6 +26,17 @@ StatisticsWriter::StatisticsWriter(Tiers& tiers, StatisticsReader& reader)
       builds_(kBuildConcurrency),
       pool_(tiers.runtime.create_worker_pool("statistics", kBuildConcurrency)) {
   pool_->lower_priority();
+}
+
+void StatisticsWriter::add_pack(const Extent& pack, SegmentListPointer segments) {
+  if (!has_stored_statistics(pack) || pack.is_lost || added_bytes_ + pack.bytes.size_bytes > kMaxAddedBytes) return;
+  added_bytes_ += pack.bytes.size_bytes;
+  pool_->compute_result([pack, segments = std::move(segments)] { return encode_pack_statistics(pack, *segments); },
+                        [this, pack](Result<std::string> object) {
+                          added_bytes_ -= pack.bytes.size_bytes;
+                          upload_statistics(
+                              pack, [](const Result<void>& /*uploaded*/) {}, std::move(object));
+                        });
 }
 
 bool StatisticsWriter::review_pack(const ListedPack& pack, const CatalogRecordPointer& record) {
@@ -77,8 +89,11 @@ void StatisticsWriter::derive_statistics(const Extent& pack, const Callback<std:
     return post_result(tiers_.runtime, callback, encode_omitted_statistics(pack));
   tiers_.fetcher.fetch_segment(pack.pack_story, pack, [this, pack, callback](Result<EncodedSegment> segment) {
     if (!segment) return callback(segment.error());
-    pool_->compute_result([pack, segment = std::move(*segment)] { return encode_pack_statistics(pack, segment); },
-                          callback);
+    pool_->compute_result(
+        [pack, segment = std::move(*segment)] {
+          return encode_pack_statistics(pack, {&segment, 1});
+        },
+        callback);
   });
 }
 

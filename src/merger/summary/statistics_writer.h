@@ -7,12 +7,16 @@
 
 namespace storylog {
 
-// Writes the missing statistics of permanent packs from their events, and those of manifests from their children's. It
-// gives up after any failure, because the next listing shows the pack again.
+using SegmentListPointer = std::shared_ptr<const std::vector<EncodedSegment>>;
+
+// Writes the statistics of permanent packs from their events, and those of manifests from their children's. It gives up
+// after any failure, because the next listing shows what is missing.
 class StatisticsWriter {
  public:
   StatisticsWriter(Tiers& tiers, StatisticsReader& reader);
 
+  // For a pack that was just uploaded, whose events are still in `segments`. That saves reading it back.
+  void add_pack(const Extent& pack, SegmentListPointer segments);
   // Requires that `record` names the listed pack. Deletes statistics that may count expired events. Returns false if
   // the pack still needs statistics.
   bool review_pack(const ListedPack& pack, const CatalogRecordPointer& record);
@@ -30,6 +34,7 @@ class StatisticsWriter {
   Tiers& tiers_;
   StatisticsReader& reader_;
   RequestCoalescer<SegmentFileId, void> builds_;
+  uint64_t added_bytes_ = 0;  // Of the packs of add_pack that wait for a thread or have one.
   const std::unique_ptr<WorkerPool> pool_;
 };
 
