@@ -89,6 +89,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
 - [rollups](rollups.md): Answering `latest` without reading every finished run's pack
+- [summaries](summaries.md): Statistics by group, with the verdict of a replay
 - [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 

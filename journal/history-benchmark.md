@@ -13,7 +13,7 @@ stories, three mergers and 100 ms of S3 latency. [Sizing](../docs/operator/sizin
 
 | Check | Limit | Month; year | Result |
 |---|---|---|---|
-| 104 agents read `latest` | 10 s | 0.4 s; 0.5 s, with 60; 248 GETs | **The GETs grow too much** |
+| 104 agents read `latest` | 10 s | 0.4 s; 0.5 s, with 60; 248 GETs | Missed. With [prefix rollups](rollups.md#prefix-rollups), 18; 18 |
 | They read a day's crashes | 10 s | 0.8 s; 0.5 s | Met |
 | Loss of each failure domain, without id filters | 2 s | 0.2 s; 0.2 s | Met |
 | A new holder | No GET | 0; 0 | Met |

@@ -13,7 +13,7 @@ But a campaign's runs finish all the time, so after a year the events lie in tho
 | How a reader finds it | A field in the manifest: it is immutable, and is written first | One request for a header of 24 bytes |
 | Expiry | Keep it as long as its manifest: one of level 3 would hold expired payloads for months | It is deleted once its range starts to expire, and the rollups of its children remain |
 
-Counts and numeric columns, which a summary of a story would need, are not built.
+Counts and numeric columns are a [separate object](summaries.md#statistics).
 
 ## Results
 
@@ -26,6 +26,18 @@ mergers, with 100 ms of S3 latency, on a busy machine. The runs alternated, and 
 | Without | 47, 45, 48 | 17,040, 16,396, 16,977 |
 
 The rollups took 33 MB. That is a quarter of these packs of 7 KB, and would be 0.005% of packs of 32 MiB.
+
+## Prefix rollups
+
+A read still fetched a table for each extent of the record, so 104 agents on six stories made 60 GETs after a month and 248 after a year.
+
+| Option | Result |
+|---|---|
+| Each manifest also has the run table of all earlier ones | Not built. The packs after the last manifest remain, and so do the reads of rare kinds' last events, which lie in more extents after a year |
+| A rollup of the whole prefix, as a segment | Not built. A segment's range must be that of its key |
+| **The prefix's last events as plain records, beside the last permanent pack** | Chosen: 18 GETs and 0.35 s after a month and after a year, in one run of `bench/run history --stories 6` |
+
+It costs a PUT of up to 16 MiB of records for each permanent pack. A story that gets one more often than every ten minutes, or that has begun to expire, has none, and keeps the logarithmic cost.
 
 ## Regions
 
