@@ -37,6 +37,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 - [fast-failover](fast-failover.md): Why a silent leader has a shorter, adaptive timeout than one that answers
+- [slow-links](slow-links.md): Timeouts that measure silence, for readers and between servers
 - [gray-failures](gray-failures.md): Why peers test a keeper with new connections, and clients have no vote
 - [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
@@ -50,6 +51,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
+- [lagging-id-holders](lagging-id-holders.md): Why keepers trim only what a holder has indexed
 - [expiring-ids](expiring-ids.md): Ids that expire during a call
 - [id-floor](id-floor.md): Servers report which ids may have been reused, so no replay has one twice
 - [leases](leases.md): Leases and conditional claims without server state
@@ -89,6 +91,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
 - [rollups](rollups.md): Answering `latest` without reading every finished run's pack
+- [summaries](summaries.md): Statistics by group, with the verdict of a replay
 - [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 
@@ -102,6 +105,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
+- [merged-file-placement](merged-file-placement.md): Why three mergers filled their disks, and how long repairs take under faults
 - [outdated-mirrors-and-backups](outdated-mirrors-and-backups.md): What a recovery and a backup may take on trust, and what the checks cost
 - [offline-commands](offline-commands.md): Recovery, replays, verification and backups that start from the catalog
 - [retired-stories](retired-stories.md): Deleted stories leave etcd, and listings outlive a compaction

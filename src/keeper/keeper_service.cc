@@ -226,7 +226,9 @@ bool KeeperService::must_remove_replicas() const {
 
 bool KeeperService::is_cpu_saturated() const {
   constexpr double kSaturatedUtilization = 0.8;
-  return resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
+  // A keeper spends spare CPU time on a shorter tick, which it would give up under more load.
+  const double load_factor = context_.tick_selector.compute_load_factor();
+  return load_factor * resource_monitor_.get_cpu_meter().get_loop_utilization() >= kSaturatedUtilization;
 }
 
 bool KeeperService::update_excess_holders() {
@@ -278,7 +280,8 @@ void KeeperService::release_trimmed_memory() {
 
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
-  context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_tick_utilization());
+  const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
+  context_.tick_selector.update_tick(interval, cpu_meter.get_tick_utilization(), cpu_meter.is_loop_bottleneck());
   context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   release_trimmed_memory();

@@ -92,6 +92,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
                                                context_.node.self.name, request.epoch));
       }
       context_.missed_commit_time.reset();
+      context_.link_monitor.record_request(responder);
       responder.raise_connection_priority();
       responder.set_close_handler([this] {
         for (auto& [partition, replica] : replicas_) replica.handle_tick();
@@ -228,13 +229,28 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
         context_.follower_latency = std::max(context_.follower_latency, leader->get_latencies().get_follower_latency());
     }
     const MonotonicTime now = context_.get_monotonic_time();
-    if (context_.is_cpu_saturated) context_.stall_history.record_delay(context_.options.failover_timeout / 2, now);
+    // A hypervisor that withholds this much also stops the whole machine for longer than the shortest timeout.
+    constexpr double kMaxSteadyStolenShare = 0.02;
+    if (context_.is_cpu_saturated || host_.get_stolen_cpu_share() > kMaxSteadyStolenShare)
+      context_.stall_history.record_cpu_shortage(now);
     context_.announced_silence_timeout = context_.stall_history.get_silence_timeout(now, context_.follower_latency);
+  }
+
+  void refresh_link_delay() {
+    constexpr Duration kRoundTripInterval = 200ms;
+    const MonotonicTime now = context_.get_monotonic_time();
+    context_.link_monitor.poll_connections(now);
+    if (now >= next_round_trip_time_) {
+      next_round_trip_time_ = now + kRoundTripInterval;
+      context_.link_monitor.measure_round_trips(context_.control_rpc, list_peers());
+    }
+    context_.link_delay = context_.link_monitor.get_link_delay(now);
   }
 
   void handle_tick() {
     context_.record_tick(FailureDetector::kCheckInterval);
     refresh_node_status();
+    refresh_link_delay();
     reachability_->handle_tick();
     for (auto iterator = replicas_.begin(); iterator != replicas_.end();) {
       auto& [partition, replica] = *iterator;
@@ -270,6 +286,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   std::optional<PeriodicTimer> tick_timer_;
   Task on_stopped_;
   MonotonicTime shutdown_deadline_;
+  MonotonicTime next_round_trip_time_;
 };
 
 ReplicationService::ReplicationService(const NodeContext& node, const ReplicationOptions& options,

@@ -4,6 +4,7 @@ import contextlib
 import ctypes
 import itertools
 import os
+import re
 import subprocess
 
 CLONE_NEWNET = 0x40000000
@@ -38,10 +39,11 @@ class PrivateNetwork:
         call_libc("setns", self.original_namespace, CLONE_NEWNET)
         os.close(self.original_namespace)
 
-    def attach_cluster(self, cluster, role="keeper"):
-        """Restarts each node of `role`, or of all, with a group id by which the rules recognize its connections."""
+    def attach_cluster(self, cluster, roles=("keeper",)):
+        """Restarts each node of `roles`, or of all, with a group id by which the rules recognize its connections."""
         self.cluster = cluster
-        for group_id, name in enumerate(cluster.list_node_names(role), FIRST_GROUP_ID):
+        names = [name for role in roles or [None] for name in cluster.list_node_names(role)]
+        for group_id, name in enumerate(names, FIRST_GROUP_ID):
             cluster.group_ids[name] = group_id
             cluster.restart_node(name)
 
@@ -55,25 +57,42 @@ class PrivateNetwork:
     def keep_isolated(self, keeper):
         """Cuts a keeper off from etcd and the other keepers. Clients still reach it."""
         outgoing = [(keeper, name) for name in self.cluster.list_node_names() if name != keeper]
-        incoming = [(name, keeper) for name in self.cluster.group_ids if name != keeper]
+        incoming = [(name, keeper) for name in self.cluster.list_node_names("keeper") if name != keeper]
         return self.keep_requests_dropped(*outgoing, *incoming)
 
     def keep_machine_isolated(self, names):
         """Cuts the keepers among `names` off from the other keepers. They still reach each other, and etcd."""
-        keepers = self.cluster.group_ids
+        keepers = self.cluster.list_node_names("keeper")
         return self.keep_requests_dropped(
             *(link for link in itertools.product(keepers, keepers) if (link[0] in names) != (link[1] in names))
         )
 
-    def keep_cut_off(self, names):
-        """Cuts the nodes `names` off from all others, but not from clients. Requires that all nodes are attached."""
+    def keep_cut_off(self, names, drops_replies=False):
+        """Cuts the nodes `names` off from all others, but not from clients. Requires that all nodes are attached.
+
+        Without `drops_replies`, the accepting side of a connection still sends until it lacks too many ACKs.
+        """
         ports = {name: int(get_port(self.cluster, name)) for name in self.cluster.group_ids}
-        return self.keep_packets_dropped(
+        matches = [
             f"meta skgid {group_id} tcp dport {port}-{port + 1}"
             for source, group_id in self.cluster.group_ids.items()
             for destination, port in ports.items()
             if (source in names) != (destination in names)
+        ]
+        if drops_replies:
+            port_pairs = ", ".join(f"{remote} . {local}" for local, remote in self.list_crossing_connections(names))
+            matches.append(f"tcp sport . tcp dport {{ {port_pairs} }}")
+        return self.keep_packets_dropped(matches)
+
+    def list_crossing_connections(self, names):
+        """Returns the local and the remote port of each connection that one of `names` and another node share."""
+        nodes = self.cluster.list_nodes()
+        sides_by_pid = {node["pid"]: node["name"] in names for node in nodes}
+        sockets = re.findall(
+            r":(\d+) +\S+:(\d+) +users:.*?pid=(\d+)", subprocess.check_output(["ss", "-tnp"], text=True)
         )
+        sides = {(local, remote): sides_by_pid[int(pid)] for local, remote, pid in sockets if int(pid) in sides_by_pid}
+        return [(local, remote) for (local, remote), side in sides.items() if sides.get((remote, local), side) != side]
 
     def keep_client_link_broken(self, name):
         """Drops what the processes with CLIENT_GROUP_ID send to a node."""
@@ -85,13 +104,24 @@ class PrivateNetwork:
         matches = [f"tcp {end} {port} numgen random mod 100 < {percent}" for end in ("dport", "sport")]
         return self.keep_packets_dropped(matches, hook="input")
 
+    def keep_one_way_packets_lost(self, name, end):
+        """Drops 30% of the packets to ("dport") or from ("sport") the port of a node."""
+        return self.keep_packets_dropped(
+            [f"tcp {end} {get_port(self.cluster, name)} numgen random mod 100 < 30"], hook="input"
+        )
+
     def keep_new_connections_dropped(self, name):
         return self.keep_packets_dropped([f"tcp dport {get_port(self.cluster, name)} tcp flags syn"], hook="input")
 
-    def keep_large_packets_dropped(self, name):
-        """Drops the packets above 1,400 bytes of the connections that a node has accepted."""
-        matches = [f"tcp {end} {get_port(self.cluster, name)} ip length > 1400" for end in ("dport", "sport")]
+    def keep_large_packets_dropped(self, name, max_packet_bytes=1400):
+        """Drops the larger packets of the connections that a node has accepted."""
+        matches = [
+            f"tcp {end} {get_port(self.cluster, name)} ip length > {max_packet_bytes}" for end in ("dport", "sport")
+        ]
         return self.keep_packets_dropped(matches, hook="input")
+
+    def keep_jumbo_packets_dropped(self, name):
+        return self.keep_large_packets_dropped(name, 8000)
 
     def keep_replies_dropped(self, name):
         """Drops the data that a node sends on accepted connections. It still receives requests."""
@@ -101,11 +131,29 @@ class PrivateNetwork:
         """Limits the bandwidth of everything that a keeper sends."""
         return self.keep_group_slow(self.cluster.group_ids[keeper], rate)
 
-    @contextlib.contextmanager
     def keep_group_slow(self, group_id, rate):
-        chain = f"type filter hook output priority 0\nmeta skgid {group_id} meta priority set 1:1"
-        table = f"table inet shaping {{\nchain output {{\n{chain}\n}}\n}}\n"
-        shaping = f"qdisc add dev lo root handle 1: htb\nclass add dev lo classid 1:1 htb rate {rate} quantum 65536\n"
+        return self.keep_groups_slow([group_id], rate)
+
+    @contextlib.contextmanager
+    def keep_servers_slow(self, megabits_per_second):
+        """Limits what each attached node sends. As on a switch, packets that would wait over 50 ms are dropped."""
+        queue_bytes = megabits_per_second * 125_000 // 20
+        # A packet of loopback's usual 64 KiB would take 26 ms at 20 Mbit/s.
+        subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "gso_max_size", "8000"], check=True)
+        try:
+            with self.keep_groups_slow(self.cluster.group_ids.values(), f"{megabits_per_second}mbit", queue_bytes):
+                yield
+        finally:
+            subprocess.run(["ip", "link", "set", "lo", "mtu", "65536", "gso_max_size", "65536"], check=True)
+
+    @contextlib.contextmanager
+    def keep_groups_slow(self, group_ids, rate, queue_bytes=None):
+        rules, shaping = "", "qdisc add dev lo root handle 1: htb\n"
+        for number, group_id in enumerate(group_ids, 1):
+            rules += f"meta skgid {group_id} meta priority set 1:{number}\n"
+            shaping += f"class add dev lo classid 1:{number} htb rate {rate} quantum 65536\n"
+            shaping += f"qdisc add dev lo parent 1:{number} bfifo limit {queue_bytes}\n" if queue_bytes else ""
+        table = f"table inet shaping {{\nchain output {{\ntype filter hook output priority 0\n{rules}}}\n}}\n"
         subprocess.run(["tc", "-batch", "-"], input=shaping, text=True, check=True)
         subprocess.run(["nft", "--file", "-"], input=table, text=True, check=True)
         try:

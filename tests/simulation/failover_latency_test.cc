@@ -133,8 +133,7 @@ TEST_P(FailoverLatencyTest, LeaderThatOnlyClientsReach) {
     simulator_.get_network().cut_link(kKeeper, peer);
     simulator_.get_network().cut_link(peer, kKeeper);
   }
-  // The leader may send an idle reader its last progress up to 80 ms after the cut.
-  EXPECT_LE(measure_time_to_final(4s), 230);
+  EXPECT_LE(measure_time_to_final(4s), 150);
 }
 
 TEST_P(FailoverLatencyTest, LeaderWithIncomingLoss) { expect_routing_around({.incoming_loss_probability = 0.3}); }
@@ -142,6 +141,14 @@ TEST_P(FailoverLatencyTest, LeaderWithIncomingLoss) { expect_routing_around({.in
 TEST_P(FailoverLatencyTest, LeaderBehindAFirewall) { expect_routing_around({.drops_connection_attempts = true}); }
 
 TEST_P(FailoverLatencyTest, LeaderWithAWrongMtu) { expect_routing_around({.max_write_bytes = 1400}); }
+
+struct JumboFrameTest : FailoverLatencyTest {
+  JumboFrameTest() { scenario_.node_options.keeper.replication.mtu_bytes = 9000; }
+};
+
+TEST_P(JumboFrameTest, LeaderWhosePathHasASmallerMtu) { expect_routing_around({.max_write_bytes = 8000}); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, JumboFrameTest, testing::Range(1, 3));
 
 INSTANTIATE_TEST_SUITE_P(Seeds, FailoverLatencyTest, testing::Range(1, 5));
 

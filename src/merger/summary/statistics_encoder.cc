@@ -1,6 +1,7 @@
 #include "merger/summary/statistics_encoder.h"
 
 #include <array>
+#include <unordered_set>
 
 #include "core/logging.h"
 #include "storage/segment/sealed_record.h"
@@ -22,6 +23,12 @@ constexpr size_t kMaxStatisticsBytes = 64 * kMiB;
 
 SummaryTable create_table(std::vector<std::string> paths, Duration cell) {
   return SummaryTable({std::move(paths), /*groups_by_kind=*/true, /*groups_by_run_id=*/true, cell});
+}
+
+size_t count_runs(const SummaryTable& table) {
+  std::unordered_set<std::string_view> run_ids;
+  for (size_t index = 0; index < table.get_group_count(); ++index) run_ids.insert(table.get_key(index).run_id);
+  return run_ids.size();
 }
 
 // The statistics of one range while they are collected.
@@ -56,7 +63,7 @@ class StatisticsDraft {
     const size_t max_bytes = std::clamp<size_t>(pack.record_bytes / 100, kNegligibleBytes, kMaxBytesWithCells);
     size_t size_bytes = sum_tables(get_encoded_bytes);
     if (size_bytes > max_bytes && has_cells()) {
-      const size_t min_group_count = copy_with_cell(kCells.size() - 1).sum_tables(&SummaryTable::get_group_count);
+      const size_t min_group_count = sum_tables(count_runs);
       while (size_bytes > max_bytes && sum_tables(&SummaryTable::get_group_count) > 2 * min_group_count) {
         *this = copy_with_cell(cell_index_ + 1);
         size_bytes = sum_tables(get_encoded_bytes);
@@ -111,6 +118,24 @@ class StatisticsDraft {
   std::map<std::string, Kind, std::less<>> kinds_;
 };
 
+// Returns false if the draft cannot take the events.
+Result<bool> add_blocks(StatisticsDraft& draft, const EncodedSegment& segment, const BlockRead& read) {
+  if (read.is_oversized()) return false;
+  std::string bytes;
+  for (const ByteRange& range : read.ranges) bytes += get_section(segment.bytes, range);
+  StatisticsDraft::Kind* kind = nullptr;
+  std::string_view kind_name;
+  bool has_too_many_kinds = false;
+  const auto add_event = [&](const EventView& event, uint32_t rank) {
+    if (kind == nullptr || event.kind != kind_name) kind = draft.find_or_add_kind(kind_name = event.kind);
+    has_too_many_kinds |= kind == nullptr;
+    if (kind != nullptr) kind->aggregator.add_event(event, rank);
+  };
+  if (auto visited = visit_block_events(read, bytes, {}, /*needs_payloads=*/true, add_event); !visited)
+    return visited.error();
+  return !has_too_many_kinds && draft.limit_memory();
+}
+
 // Adds the kind with the paths whose values every child knows. Returns false if the draft has too many kinds.
 bool add_joined_kind(StatisticsDraft& draft, const std::string& name, std::span<const KindStatistics* const> children) {
   std::vector<std::string> paths;
@@ -147,23 +172,14 @@ Result<void> add_child(StatisticsDraft& draft, const StatisticsIndex& index, std
 
 }  // namespace
 
-Result<std::string> encode_pack_statistics(const Extent& pack, const EncodedSegment& segment) {
+Result<std::string> encode_pack_statistics(const Extent& pack, std::span<const EncodedSegment> segments) {
   StatisticsDraft draft;
-  for (const BlockRead& read : plan_block_reads(segment.index, {})) {
-    if (read.is_oversized()) return encode_omitted_statistics(pack);
-    std::string bytes;
-    for (const ByteRange& range : read.ranges) bytes += get_section(segment.bytes, range);
-    StatisticsDraft::Kind* kind = nullptr;
-    std::string_view kind_name;
-    bool has_too_many_kinds = false;
-    const auto add_event = [&](const EventView& event, uint32_t rank) {
-      if (kind == nullptr || event.kind != kind_name) kind = draft.find_or_add_kind(kind_name = event.kind);
-      has_too_many_kinds |= kind == nullptr;
-      if (kind != nullptr) kind->aggregator.add_event(event, rank);
-    };
-    if (auto visited = visit_block_events(read, bytes, {}, /*needs_payloads=*/true, add_event); !visited)
-      return visited.error();
-    if (has_too_many_kinds || !draft.limit_memory()) return encode_omitted_statistics(pack);
+  for (const EncodedSegment& segment : segments) {
+    for (const BlockRead& read : plan_block_reads(segment.index, {})) {
+      const Result<bool> is_added = add_blocks(draft, segment, read);
+      if (!is_added) return is_added.error();
+      if (!*is_added) return encode_omitted_statistics(pack);
+    }
   }
   return draft.encode_object(pack);
 }

@@ -31,20 +31,25 @@ constexpr Duration kAuthenticationRetryDelay = 1s;
 constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
-constexpr Duration kUrgentProbeInterval = 50ms;
+constexpr Duration kElectionProbeRetryDelay = 15ms;
 constexpr Duration kFailureLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
 constexpr size_t kMaxQueuedRequestCount = 32768;
 
 }  // namespace
 
-struct GatewayClient::Request final : RetriedCall::Handler {
+struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
   Request(GatewayClient& client, std::string_view target, SharedBytes body, Callback<json::object> callback)
       : client(client), target(target), body(std::move(body)), callback(std::move(callback)) {}
 
   bool is_authentication() const { return target == kAuthenticationTarget; }
 
+  bool has_pending_attempt() const {
+    return std::ranges::any_of(attempts, [](const auto& attempt) { return attempt != nullptr; });
+  }
+
   Duration get_hedge_delay() const {
+    if (is_election_probe) return RetryPolicy::kNever;
     if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
     if (is_expensive) return kExpensiveHedgeDelay;
     return is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay;
@@ -54,14 +59,25 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     call.start_call({.timeout = deadline - client.runtime_.get_monotonic_time(),
                      .hedge_delay = get_hedge_delay(),
                      .repeats_pending_attempts = true,
-                     .max_base_delay = kRetryDelay});
+                     .max_base_delay = is_election_probe ? kElectionProbeRetryDelay : kRetryDelay});
   }
 
   std::vector<NodeEndpoint> list_nodes() override {
     if (client.is_authenticating_ && !is_authentication()) return {};
-    if (!first_member.empty() && attempts.empty()) return {{first_member, first_member}};
+    if (!first_member.empty() && (attempts.empty() || is_election_probe)) return {{first_member, first_member}};
     return client.members_;
   }
+
+  Duration measure_transfer_duration(const Address& member, MonotonicTime send_time) override {
+    MonotonicTime progress_time = send_time;
+    for (const auto& attempt : attempts) {
+      if (attempt && attempt->get_address() == member)
+        progress_time = std::max(progress_time, attempt->poll_progress_time());
+    }
+    return progress_time - send_time;
+  }
+
+  Duration get_round_trip_time(const Address& member) override { return client.round_trip_times_[member]; }
 
   bool admit_hedge() override {
     if (is_urgent_probe && attempts.size() == 1) return true;
@@ -71,6 +87,11 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   }
 
   void send_attempt(const NodeEndpoint& member) override {
+    if (has_pending_attempt() && !is_authentication() && !is_urgent_probe) {
+      for (const Address& address : {last_member, member.address})
+        client.runtime_.post_task(
+            client.scope_.bind(std::bind_front(&GatewayClient::probe_election, &client, address)));
+    }
     last_member = member.address;
     attempt_start_times.push_back(client.runtime_.get_monotonic_time());
     attempts.push_back(client.acquire_connection(member.address));
@@ -93,8 +114,11 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     if (reply && !is_authentication() && !is_expensive) client.record_latency(attempt_start_times[attempt_index]);
     if (!callback) return client.expired_request_.clear();
     if (reply) {
-      client.observe_term(*reply);
+      const bool has_new_leader = client.observe_term(*reply);
       client.reply_times_[member] = client.runtime_.get_monotonic_time();
+      // The members that have reported the election are suspect, unlike a silent previous leader.
+      if (has_new_leader) client.health_.clear_suspicion(member);
+      if (is_election_probe && !has_new_leader) return finish_request(std::move(*reply));
       if (is_urgent_probe && member == first_member) return finish_request(std::move(*reply));
       if (is_urgent_probe && attempts.front()) {
         client.runtime_.post_task(
@@ -119,7 +143,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     }
     const Duration retry_delay = is_authentication() ? kAuthenticationRetryDelay : kRetryDelay;
     call.report_failure(member, {ErrorCode::kUnavailable, message},
-                        attempts.size() < client.members_.size() ? 0ms : retry_delay);
+                        is_election_probe || attempts.size() < client.members_.size() ? 0ms : retry_delay);
   }
 
   void handle_call_failure(const Error& error) override {
@@ -161,7 +185,8 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   bool is_expensive = false;
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
-  RetriedCall call{client.runtime_, *this, &client.health_};
+  bool is_election_probe = false;
+  RetriedCall call{client.runtime_, *this, &client.health_, this};
 };
 
 GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions options)
@@ -241,7 +266,7 @@ void GatewayClient::add_observer(const std::shared_ptr<MemberObserver>& observer
   std::erase_if(observers_, [](const auto& entry) { return entry.expired(); });
   observers_.push_back(observer);
   if (observer->is_urgent && members_.size() > 1 && !observer_timer_)
-    observer_timer_.emplace(runtime_, kUrgentProbeInterval, [this] { probe_used_members(); });
+    observer_timer_.emplace(runtime_, options_.mirror_probe_interval, [this] { probe_used_members(); });
 }
 
 void GatewayClient::probe_used_members() {
@@ -265,6 +290,19 @@ void GatewayClient::probe_used_members() {
   }
 }
 
+// A member fails a pending linearizable read as soon as it has a new leader, whereas it leaves a write that it has
+// forwarded to the previous one unanswered. The repeated read then reveals the term, long before the write's next
+// hedge.
+void GatewayClient::probe_election(const Address& member) {
+  if (!election_probe_members_.insert(member).second) return;
+  Request& request = active_requests_.emplace_front(
+      *this, kRangeOperation.target, serialize_request(MessageCodec(options_.key_prefix).encode_get_request("")),
+      [this, member](const Result<json::object>& /*reply*/) { election_probe_members_.erase(member); });
+  request.first_member = member;
+  request.is_election_probe = true;
+  request.start_call();
+}
+
 void GatewayClient::handle_silence(const Address& member) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   const Duration timeout = silence_timeout_.get_timeout(now);
@@ -279,15 +317,17 @@ void GatewayClient::handle_silence(const Address& member) {
 }
 
 // A request that a member has forwarded to the previous leader is never answered.
-void GatewayClient::observe_term(const json::object& reply) {
+bool GatewayClient::observe_term(const json::object& reply) {
   const uint64_t term = decode_raft_term(reply);
-  if (term > raft_term_ && std::exchange(raft_term_, term) != 0)
-    runtime_.post_task(scope_.bind([this] { restart_active_requests(); }));
+  if (term <= raft_term_ || std::exchange(raft_term_, term) == 0) return false;
+  runtime_.post_task(scope_.bind([this] { restart_active_requests(); }));
+  return true;
 }
 
 void GatewayClient::restart_active_requests(const Address& member) {
   for (Request& request : active_requests_) {
-    if (request.is_authentication() || (!member.empty() && request.last_member != member)) continue;
+    if (request.is_authentication() || request.is_election_probe || (!member.empty() && request.last_member != member))
+      continue;
     request.attempts.clear();
     request.attempt_start_times.clear();
     request.start_call();
@@ -351,7 +391,11 @@ std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(const Address&
 
 // Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.
 void GatewayClient::prepare_idle_connections() {
-  for (const Address& member : options_.endpoints) idle_connections_[member].push_back(acquire_connection(member));
+  for (const Address& member : options_.endpoints) {
+    std::unique_ptr<HttpConnection> connection = acquire_connection(member);
+    if (connection->is_established()) round_trip_times_[member] = connection->get_round_trip_time();
+    idle_connections_[member].push_back(std::move(connection));
+  }
 }
 
 }  // namespace storylog::etcd

@@ -34,7 +34,8 @@ class GatewayClient {
   GatewayClient(Runtime& runtime, Network& network, EtcdOptions options);
   ~GatewayClient();
 
-  // Calls `callback` within 3 s, or up to 20 s while etcd is slow. `target` must outlive the request.
+  // Calls `callback` within 3 s, or up to 20 s while etcd is slow, apart from slow transfers. `target` must outlive the
+  // request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
   // For a request that may keep a member busy for seconds, even after the client has given up. It is hedged late, and
   // has the longest timeout.
@@ -65,8 +66,10 @@ class GatewayClient {
   void prepare_idle_connections();
   void probe_assigned_member();
   void probe_used_members();
+  void probe_election(const Address& member);
   void handle_silence(const Address& member);
-  void observe_term(const json::object& reply);
+  // Returns whether `reply` reveals an election.
+  bool observe_term(const json::object& reply);
   // Restarts the requests that wait for `member`, or all if it is empty.
   void restart_active_requests(const Address& member = {});
 
@@ -77,6 +80,7 @@ class GatewayClient {
   NodeHealth health_;
   Address last_endpoint_;
   std::map<Address, std::vector<std::unique_ptr<HttpConnection>>> idle_connections_;
+  std::map<Address, Duration> round_trip_times_;
   std::list<Request> queued_requests_;
   std::list<Request> active_requests_;
   // At most one request whose callback has run. Its attempts stay open, because only a reply tells slow from down.
@@ -91,7 +95,8 @@ class GatewayClient {
   MonotonicTime next_authentication_time_;
   std::string authentication_failure_;  // Empty if the last authentication succeeded.
   std::vector<std::weak_ptr<MemberObserver>> observers_;
-  std::set<Address> probed_members_;  // Those with a pending urgent probe.
+  std::set<Address> probed_members_;          // Those with a pending urgent probe.
+  std::set<Address> election_probe_members_;  // Those with a pending election probe.
   std::map<Address, MonotonicTime> reply_times_;
   SilenceTimeout silence_timeout_;
   uint64_t raft_term_ = 0;

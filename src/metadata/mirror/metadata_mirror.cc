@@ -11,7 +11,7 @@ constexpr Duration kRetryDelay = 500ms;
 constexpr Duration kMaxSnapshotAge = 5min;
 constexpr Duration kAuditInterval = 1h;
 constexpr uint64_t kObjectOverheadBytes = 32 * kKiB;  // Bounds the number of small objects after a snapshot.
-constexpr uint64_t kMinChangeBytes = 4 * kMiB;
+constexpr uint64_t kMinChangeBytes = kMiB;            // Each offline command reads all changes after the last snapshot.
 constexpr size_t kMaxWaiterCount = 16'384;
 
 MirrorObject make_snapshot(const KeyListing& listing) {
@@ -129,9 +129,13 @@ void MetadataMirror::replace_copy(MirrorObject snapshot) {
   for (const auto& [key, value] : pending_.values) on_value_(key, value);
 }
 
-void MetadataMirror::handle_listing(const KeyListing& listing) { replace_copy(make_snapshot(listing)); }
+void MetadataMirror::handle_listing(const KeyListing& listing) {
+  has_read_store_ = true;
+  replace_copy(make_snapshot(listing));
+}
 
 void MetadataMirror::handle_changes(const std::vector<KeyChange>& changes) {
+  has_read_store_ = true;
   for (const KeyChange& change : changes) {
     pending_.position.revision = change.revision;
     const KeyClass key_class = classify_key(change.key);

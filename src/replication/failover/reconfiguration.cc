@@ -1,6 +1,7 @@
 #include "replication/failover/reconfiguration.h"
 
 #include <algorithm>
+#include <array>
 
 #include "core/coverage.h"
 #include "core/logging.h"
@@ -18,7 +19,7 @@ constexpr Duration kStepTimeout = 2s;
 // Both cover a transaction that exceeds the etcd client's timeout, and the read that then finds its outcome. The
 // client's timeout grows while etcd is slow.
 constexpr Duration kMinSlowStepTimeout = 6s;
-constexpr Duration kClaimTimeout = 40s;
+constexpr Duration kTransactionTimeout = 40s;
 constexpr Duration kSlowClaimDuration = 200ms;
 // A candidate that is further behind catches up first, so that it does not keep the partition fenced meanwhile.
 constexpr LogIndex kMaxCandidateLag = 256;
@@ -60,12 +61,14 @@ bool is_urgent(ReconfigurationCause cause) {
 // A busy leader needs longer to answer, and a failover on slow disks takes far longer than this anyway.
 Duration get_probe_grace_period(const ReplicationContext& context) {
   const Duration timeout = context.options.failover_timeout;
-  return FailureDetector::get_probe_duration(timeout) +
+  return FailureDetector::get_probe_duration(timeout) + context.link_delay +
          (context.get_expected_disk_delay() > timeout ? timeout / 4 : 0ms);
 }
 
 // The later steps of a takeover send larger messages, so on a slow link each takes longer than the probe.
-Duration get_return_probe_timeout(const ReplicationContext& context) { return get_probe_grace_period(context) / 2; }
+Duration get_return_probe_timeout(const ReplicationContext& context) {
+  return (get_probe_grace_period(context) + context.link_delay) / 2;
+}
 
 }  // namespace
 
@@ -87,10 +90,18 @@ Reconfiguration::Reconfiguration(ReplicaState& state, CatchUp& catch_up, const S
       state.schedule_update);
 }
 
+std::string_view Reconfiguration::get_step_name() const {
+  static constexpr std::array kNames = {"probe",   "claim",      "fence",  "fetch",
+                                        "salvage", "carry_over", "record", "activate"};
+  return kNames.at(static_cast<size_t>(step_));
+}
+
 void Reconfiguration::enter_step(Step step) {
   STORYLOG_CHECK(step > step_, "step {} follows step {}", static_cast<int>(step), static_cast<int>(step_));
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  step_durations_ += fmt::format("{}{}={}ms", step_durations_.empty() ? "" : " ", get_step_name(),
+                                 (now - std::exchange(step_start_time_, now)) / 1ms);
   step_ = step;
-  step_start_time_ = state_.context.get_monotonic_time();
   scope_.cancel_callbacks();
   state_.schedule_update();
 }
@@ -112,6 +123,18 @@ bool Reconfiguration::holds_last_claim() const {
   return record.last_claimed_epoch == epoch_.number && record.claimant == state_.context.node.self.incarnation;
 }
 
+// Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
+Duration Reconfiguration::get_step_timeout() const {
+  const bool may_use_etcd = step_ == Step::kFence || step_ == Step::kActivate;
+  if (!may_use_etcd || claim_duration_ < kSlowClaimDuration) return kStepTimeout;
+  return std::max(kMinSlowStepTimeout, 3 * claim_duration_);
+}
+
+bool Reconfiguration::has_timely_claim() const {
+  return has_claim() &&
+         (step_ != Step::kActivate || state_.context.get_monotonic_time() - step_start_time_ <= get_step_timeout());
+}
+
 void Reconfiguration::advance_steps() {
   if (is_finished()) return;
   if (has_claim() && !holds_last_claim()) {
@@ -120,13 +143,13 @@ void Reconfiguration::advance_steps() {
   }
   if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
     return enter_step(Step::kFinished);
-  // Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
-  Duration timeout = step_ == Step::kClaim ? kClaimTimeout : kStepTimeout;
-  if (claim_duration_ >= kSlowClaimDuration && (step_ == Step::kFence || step_ == Step::kActivate))
-    timeout = std::max(kMinSlowStepTimeout, 3 * claim_duration_);
+  // An overdue activation no longer delays the other candidates, and usually still commits before their claims.
+  const bool is_transaction = step_ == Step::kClaim || step_ == Step::kActivate;
+  const Duration timeout = std::max(get_step_timeout(), is_transaction ? kTransactionTimeout : 0ns);
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
-  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout) {
-    return abandon_attempt(fmt::format("step {} timed out", static_cast<int>(step_)));
+  if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout &&
+      !is_transferring()) {
+    return abandon_attempt(fmt::format("step {} timed out", get_step_name()));
   }
   if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
   if (step_ == Step::kFetch) evaluate_fetch();
@@ -135,6 +158,12 @@ void Reconfiguration::advance_steps() {
     enter_step(Step::kRecord);
     record_epoch();
   }
+}
+
+// The requests of these steps have timeouts of their own, which exclude slow transfers.
+bool Reconfiguration::is_transferring() const {
+  if (step_ == Step::kCarryOver) return leader_->has_working_follower();
+  return step_ == Step::kFetch && plan_.seal_index + carried_entries_.size() < plan_.log_end;
 }
 
 bool Reconfiguration::is_return_of_slow_leader() const {
@@ -253,6 +282,8 @@ void Reconfiguration::evaluate_probe() {
   // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
   const bool can_catch_up = !is_loss_accepted(initial_version_.record) || catch_up_.check_recoverable();
   std::vector<Candidate> available;
+  // A spare receives no entries, so only the members know that the links are saturated.
+  Duration grace_period = get_probe_grace_period(context);
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (!reply) continue;
     const ReplicaStatus& status = reply->status;
@@ -266,6 +297,7 @@ void Reconfiguration::evaluate_probe() {
       state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
       return abandon_attempt("this keeper must catch up first");
     }
+    grace_period = std::max(grace_period, status.link_delay);
     expected_quorum.add_reply(node.name, {.incarnation = status.incarnation});
     // A keeper whose clock is far behind would refuse this keeper's entries.
     const Duration clock_offset = std::chrono::abs(status.cluster_time - context.node.clock.get_time());
@@ -282,8 +314,8 @@ void Reconfiguration::evaluate_probe() {
   epoch_.members = select_members(initial_version_.record, leader, available);
   const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
   if (must_wait_for_address_test(can_proceed) && can_proceed) return;
-  if (!probe_.is_finished() && !(can_proceed && is_urgent(cause_) &&
-                                 context.get_monotonic_time() - step_start_time_ >= get_probe_grace_period(context)))
+  if (!probe_.is_finished() &&
+      !(can_proceed && is_urgent(cause_) && context.get_monotonic_time() - step_start_time_ >= grace_period))
     return;
   const bool needs_two_machines = initial_version_.record.failure_domain == FailureDomain::kMachine;
   if (needs_two_machines && epoch_.members.size() == 1 && available.size() > 1)
@@ -349,7 +381,8 @@ void Reconfiguration::send_fence(const NodeEndpoint& node) {
     }
     evaluate_fence_replies();
   };
-  state_.context.call_keeper(node, FenceRequest{state_.key.get_version()}, state_.context.options.failover_timeout * 2,
+  state_.context.call_keeper(node, FenceRequest{state_.key.get_version()},
+                             state_.context.options.failover_timeout * 2 + state_.context.link_delay,
                              scope_.bind(on_reply));
 }
 

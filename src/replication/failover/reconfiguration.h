@@ -43,7 +43,12 @@ class Reconfiguration {
   void advance_steps();
 
   bool has_claim() const { return step_ > Step::kClaim && step_ < Step::kFinished; }
+  // Returns whether the other candidates should wait for this attempt.
+  bool has_timely_claim() const;
   bool is_finished() const { return step_ == Step::kFinished; }
+
+  // Lists the steps that have ended, such as "probe=20ms claim=3ms".
+  const std::string& get_step_durations() const { return step_durations_; }
 
   // Requires is_finished(). Returns the leader of the activated epoch, or why the attempt ended: kDataLoss, or
   // kUnavailable if another attempt may succeed or none is needed.
@@ -54,11 +59,16 @@ class Reconfiguration {
 
   enum class AddressTest { kNotStarted, kUnconfirmed, kPassed };
 
+  // Requires !is_finished().
+  std::string_view get_step_name() const;
   void enter_step(Step step);
   void fail_attempt(Error error);
   void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
   bool holds_last_claim() const;
+  // Returns for how long the other candidates wait for the current step after the claim.
+  Duration get_step_timeout() const;
 
+  bool is_transferring() const;
   bool is_return_of_slow_leader() const;
   bool may_still_be_slow() const;
   bool is_failover_by_non_member() const;
@@ -105,6 +115,7 @@ class Reconfiguration {
   size_t recorded_count_ = 0;
   Step step_ = Step::kProbe;
   MonotonicTime step_start_time_;
+  std::string step_durations_;
   Duration claim_duration_{};
   EpochRecord epoch_;
   CarryOverPlan plan_;
