@@ -21,7 +21,9 @@ WARMUP_SECONDS = 6
 IDLE_SECONDS = 3
 
 
-def roll_cluster(cluster: LocalCluster, start_seconds: float, by_node: bool) -> list[tuple[int, str]]:
+def roll_cluster(
+    cluster: LocalCluster, start_seconds: float, by_node: bool, pause_seconds: float
+) -> list[tuple[int, str]]:
     """Returns the second in which each step began, and its name. The last step is the end."""
     machines = list_machines(cluster)
     groups = [[name] for names in machines for name in names] if by_node else machines
@@ -36,6 +38,7 @@ def roll_cluster(cluster: LocalCluster, start_seconds: float, by_node: bool) -> 
         for names in groups:
             start_step("+".join(names))
             install_release(cluster, names, binary)
+            time.sleep(pause_seconds)
     start_step("finalize")
     cluster.run_client_command("upgrade", "finalize")
     start_step("end")
@@ -62,7 +65,8 @@ def main() -> int:
     parser.add_argument("--mergers", type=int, default=3)
     parser.add_argument("--coordinators", type=int, default=3)
     parser.add_argument("--by-node", action="store_true", help="restart one node at a time, instead of one machine")
-    parser.add_argument("--duration-seconds", type=int, default=45)
+    parser.add_argument("--duration-seconds", type=int, default=125)
+    parser.add_argument("--pause-seconds", type=float, default=10, help="after each restart, once status is healthy")
     parser.add_argument("--limit-ms", type=int, default=300)
     arguments, bench_arguments = parser.parse_known_args()
     node_counts = {role: getattr(arguments, role) for role in ("keepers", "mergers", "coordinators")}
@@ -74,7 +78,7 @@ def main() -> int:
         command = [CURRENT_BINARY, "bench", "--json", "--timeline", f"--endpoint={cluster.endpoint}", *bench_arguments]
         command += [f"--start-time={start_seconds * 10**9}", f"--warmup={WARMUP_SECONDS}s"]
         with subprocess.Popen([*command, f"--duration={arguments.duration_seconds}s"], stdout=subprocess.PIPE) as bench:
-            steps = roll_cluster(cluster, start_seconds + WARMUP_SECONDS, arguments.by_node)
+            steps = roll_cluster(cluster, start_seconds + WARMUP_SECONDS, arguments.by_node, arguments.pause_seconds)
             records = list(map(json.loads, bench.communicate()[0].splitlines()))
     return report_results(records, steps, arguments.limit_ms) or bench.returncode
 

@@ -36,7 +36,7 @@ These are the longest times to final in ms, for each of nine restarts of a machi
 | Before | 110, 92, 55 | 130, 196, 189 | 201, 196, 201 |
 | After | 71, 121, 71 | 67, 77, 86 | 62, 63, 56 |
 
-[Performance](../docs/performance.md#upgrades) has the figures of an idle machine.
+[Performance](../docs/performance.md#upgrades) has the figures of an idle machine at higher rates, which [miss the target](bugs/upgrade-delays-events.md).
 
 ## Freezing the protocol
 
