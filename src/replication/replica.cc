@@ -243,7 +243,9 @@ void Replica::handle_replicate(const ReplicateRequest& request, const SharedByte
                                const Responder<ReplicaStatus>& responder) {
   if (request.version) state_.key.adopt_version(*request.version);
   if (request.epoch > follower_.get_epoch()) {
-    const Duration timeout = state_.context.options.failover_timeout + state_.context.link_delay;
+    // A claimant whose link may still be slow gets hardly more time than its fence has given it.
+    const Duration timeout =
+        state_.context.options.failover_timeout / (request.was_leader_slow ? 4 : 1) + state_.context.link_delay;
     failure_detector_.postpone_failover(timeout);
     activation_deadline_ = state_.context.get_monotonic_time() + timeout * 2 / 3;
   }

@@ -77,9 +77,10 @@ struct ReplicateRequest {
   std::optional<PartitionVersion> version;  // Unless the member is known to have it.
   bool has_normal_peers = false;            // All other members are at ResourceLevel::kNormal.
   Duration silence_timeout{};               // The leader expects to send its next request well within this time.
+  bool was_leader_slow = false;             // It has recently given up a leadership for that reason.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, member), (4, base_index), (5, commit_index), (6, first_index),
-                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout))
+                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout), (185, was_leader_slow))
 };
 
 struct ProbeReply {

@@ -58,6 +58,9 @@ void FollowerStream::send_request(const std::vector<LogEntry>& entries) {
                            .entries = std::move(batch.headers),
                            .has_normal_peers = has_normal_peers_,
                            .silence_timeout = state_.context.announced_silence_timeout};
+  if (request.commit_index == 0)
+    request.was_leader_slow =
+        state_.context.slow_leader_hold_down.was_recently_active(state_.context.get_monotonic_time());
   const PartitionVersion& version = state_.key.get_version();
   if (std::exchange(sent_revision_, version.revision) < version.revision) request.version = version;
   sent_index_ = entries.back().index;
