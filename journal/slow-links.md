@@ -37,6 +37,9 @@ needed 750 KB/s in every 20 ms to see progress.
 
 A pause of a leader is then noticed up to 800 ms later, for 10 s after such a request. A saturated leader can still hand over once to an idle follower, as one with a slow link does.
 
+**The return of a slow leader.** One of the 400 schedules of `LowBandwidthLeader` froze for 510 ms. The keeper's link filled during its takeover, and the followers waited 200 ms after its fence
+and again after its first entry. A keeper that was recently slow now says so, and gets 50 ms the second time. That schedule is then within the limit of 300 ms.
+
 ## Merges
 
 A build read for 2 s, and a built range was dropped after waiting 30 s for an earlier one. On slow links the later builds took the first one's bandwidth, and were then dropped.
