@@ -25,6 +25,8 @@ The other extents are sound: a permanent pack is never replaced, and the tables 
 and it omitted a pack of which only the table was damaged. It now prefers permanent packs, reads each selected pack that has a rival, and takes a damaged table from the summary.
 The collector's last proof also preceded its wait for the mirror by up to three minutes, in which a rebuild could select the pack. It now follows all waits.
 
+`accept-loss --object` at first succeeded during an outage of the archive, without having checked the object or given it up. It now fails with `UNAVAILABLE`.
+
 ## A backup's old subtrees
 
 An absence can be found only by looking, so no check has a constant cost.
@@ -72,6 +74,14 @@ before the live one began, and after the fork the two close different timestamps
 
 Two cases remain, and the flag with them. If the live history's clocks were set back, an abandoned segment seems newer than the mirror, and only the first option could exclude it.
 And an object that the catalog names and the copy lacks is replaced by any segments of its range.
+
+A review of that argument found three exemptions in the code through which abandoned events returned without any of those conditions. `MixedHistoryTest` reproduces each, and all are removed.
+
+| Exempt from the evidence | Why that was wrong |
+|---|---|
+| Segments below `archived_through` | It includes the empty start of the first merged extent. After a rollback, that start is exactly the abandoned range, and no copy has the extent's file |
+| Packs | A cluster can go back to 0.4.0 after an upgrade, and the copy keeps the abandoned packs |
+| Lost segments | An abandoned one counted as evidence for the segments before it |
 
 ## Deletions and the archive's mirror
 

@@ -152,16 +152,18 @@ void MetadataImage::remove_unvouched_segments(StoredFiles& files) {
     const auto stored = files.segments.find(record.story.id);
     if (stored == files.segments.end()) continue;
     const CatalogVersion catalog = get_catalog_version(record.story.id);
-    const Timestamp archived_through = get_archived_through(*catalog.record);
+    const std::vector<Extent>& extents = catalog.record->extents;
+    // get_archived_through includes the empty start of a merged extent, which other segments would replace.
+    const auto merged = std::ranges::find_if_not(extents, &Extent::is_archived);
+    const Timestamp archived_end = merged != extents.end() ? merged->start : catalog.record->merged_through;
     const Timestamp min_recent_end = known_through - record.story.acceptance_window;
     std::set<Timestamp> boundaries;
-    for (const Extent& extent : catalog.record->extents) boundaries.insert(extent.end);
+    for (const Extent& extent : extents) boundaries.insert(extent.end);
     const auto tail = files.empty_tails.find(record.story.id);
     if (tail != files.empty_tails.end() && tail->second.end >= min_recent_end) boundaries.insert(tail->second.start);
     std::ranges::sort(stored->second, std::greater(), &Extent::end);
     for (const Extent& extent : std::exchange(stored->second, {})) {
-      if (extent.end > archived_through && extent.end < min_recent_end && !extent.is_pack() && !extent.is_lost &&
-          !boundaries.contains(extent.end)) {
+      if (extent.end > archived_end && extent.end < min_recent_end && !boundaries.contains(extent.end)) {
         STORYLOG_LOG(kWarning, "ignoring [{}, {}) of story {:?} in {}: it may belong to an abandoned history",
                      extent.start, extent.end, record.story.path, make_archive_key(extent));
         continue;

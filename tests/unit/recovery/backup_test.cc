@@ -203,6 +203,34 @@ TEST_F(MixedHistoryTest, AbandonedSegmentDoesNotReplaceAMergedExtentThatTheCopyL
   expect_story(story_, {first_, make_lost_extent(make_time(10), make_time(36)), later});
 }
 
+// The first segment after a rollback has no event in the abandoned range.
+TEST_F(MixedHistoryTest, AbandonedSegmentDoesNotFillTheEmptyStartOfAMergedExtent) {
+  store_segment(story_, 10, 30);
+  Extent merged = make_merged_loss(10, 38);
+  merged.is_lost = false;
+  merged.empty_through = make_time(36);
+  publish_extents(story_, {first_, merged});
+  const Extent later = store_segment(story_, 38, 45);
+  expect_story(story_, {first_, make_lost_extent(make_time(10), make_time(38)), later});
+}
+
+TEST_F(MixedHistoryTest, AbandonedLossDoesNotVouchForTheSegmentBeforeIt) {
+  const Extent abandoned = store_segment(story_, 10, 20);
+  store_segment(story_, 20, 30, /*is_lost=*/true);
+  EXPECT_THAT(restore_backup().get_catalog_version(story_.id).record->extents,
+              testing::Not(testing::Contains(abandoned)));
+}
+
+// The abandoned history ran this release, and the cluster went back to 0.4.0.
+TEST_F(MixedHistoryTest, PackOfAnAbandonedUpgradeDoesNotReturn) {
+  const std::vector<EventView> events = {{.timestamp = make_time(15), .operation_id = "abandoned"}};
+  const Extent source{.start = make_time(10), .end = make_time(30)};
+  std::vector<EncodedSegment> segments;
+  segments.push_back(encode_segment(story_.id, source.start, source.end, events, build_id_section(events)));
+  ASSERT_TRUE(write_upload(store_, encode_pack(story_, {&source, 1}, std::move(segments), 1, {++file_count_})));
+  expect_story(story_, {first_});
+}
+
 TEST_F(MixedHistoryTest, SegmentsOfTheLiveHistoryAreUsedAlthoughTheMirrorLacksThem) {
   store_segment(story_, 10, 30);
   Extent merged = make_merged_loss(10, 15);
