@@ -48,6 +48,7 @@ struct LostSegmentService::Search {
   std::map<FileOffset, Timestamp> earlier_detection_times;
   std::set<SegmentFileId> named_files;  // Those of request.object_keys.
   std::vector<TimeRange> named_ranges;
+  Result<void> named_check_status;  // Holds the error of a read that has left the state of a named file unknown.
 
   bool may_contain_named_file(const Extent& extent) const {
     return std::ranges::any_of(
@@ -166,6 +167,9 @@ void LostSegmentService::add_manifest_segments(const SearchPointer& search, Time
       continue;
     }
     const auto on_loaded = [this, search, start, extent](const Result<Manifest>& loaded) {
+      if (!loaded &&
+          std::ranges::any_of(search->named_ranges, [&](const TimeRange& range) { return range.end > extent.start; }))
+        search->named_check_status = loaded.error();
       if (!loaded) return check_segments(search);
       const Manifest& manifest = *loaded;
       search->manifests.push_back({extent, manifest.extents});
@@ -199,11 +203,15 @@ void LostSegmentService::load_or_rebuild_manifest(const SearchPointer& search, c
 void LostSegmentService::check_segments(const SearchPointer& search) {
   const auto check_candidate = [this, search](size_t index, const Task& on_done) {
     const Search::Candidate& segment = search->segments[index];
-    const auto record_result = [search, extent = segment.extent, on_done](const Result<void>& intact) {
-      if (is_data_loss(intact)) search->lost_extents.push_back(extent);
+    const auto is_named = [search](const Extent& extent) { return search->named_files.contains(extent.file); };
+    const auto record_result = [search, is_named, extent = segment.extent, on_done](const Result<void>& intact) {
+      if (is_data_loss(intact)) {
+        search->lost_extents.push_back(extent);
+      } else if (!intact && is_named(extent)) {
+        search->named_check_status = intact;
+      }
       on_done();
     };
-    const auto is_named = [search](const Extent& extent) { return search->named_files.contains(extent.file); };
     const auto on_checked = [=, this, copy = segment.joined_copy](const Result<void>& intact) {
       is_data_loss(intact) && copy ? check_segment(search->request.story, *copy, is_named(*copy), record_result)
                                    : record_result(intact);
@@ -215,6 +223,11 @@ void LostSegmentService::check_segments(const SearchPointer& search) {
     check_segment(search->request.story, segment.extent, verifies_events, on_checked);
   };
   run_concurrent_loop(tiers_.runtime, search->segments.size(), kCheckConcurrency, check_candidate, [this, search] {
+    if (!search->named_check_status) {
+      return search->responder.send_error(
+          make_error(ErrorCode::kUnavailable, "cannot check a named object; delete it if only its reads fail: {}",
+                     search->named_check_status.error().message));
+    }
     search->lost_extents.empty() ? update_catalog(search) : announce_loss(search);
   });
 }

@@ -1,6 +1,8 @@
 // The id index of an idle story leaves the mergers' disks, answers from the archive, and returns.
 #include "client/admin_operations.h"
+#include "merger/files/pack_key.h"
 #include "schema/merger_messages.h"
+#include "simulation/harness/metadata_loss.h"
 #include "storage/id_file/id_objects.h"
 #include "unit/tiers/archive_cluster.h"
 
@@ -233,6 +235,132 @@ TEST_F(IdEviction, DeletesExpiredObjects) {
   simulator_.run_for(4min);
   EXPECT_THAT(list_id_keys(), IsEmpty());
   EXPECT_EQ(count_local_files(""), 0);
+}
+
+class IdEvictionWithLosses : public IdEviction {
+ protected:
+  static constexpr size_t kIdsPerPack = 20;
+
+  // Returns the keys of the packs, of which the first ones are below a manifest.
+  std::vector<std::string> start_and_evict_packs(size_t pack_count) {
+    options_.permanent_pack_bytes = 1;
+    start_cluster();
+    std::vector<std::string> keys;
+    for (size_t index = 0; index < pack_count; ++index) {
+      append_range(index * kIdsPerPack, kIdsPerPack);
+      end_ = timestamps_.at(fmt::format("id-{}", (index + 1) * kIdsPerPack - 1)) + 1ns;
+      wait_until_archived();
+    }
+    wait_until_evicted();
+    for (const auto& [key, content] : objects_) {
+      const std::optional<Extent> pack = parse_pack_key(key);
+      if (pack && pack->pack_story == layout_.story.id && pack->level == 0 && key.ends_with(kPackSuffix))
+        keys.push_back(key);
+    }
+    return keys;
+  }
+
+  Result<EmptyReply> accept_loss(std::vector<std::string> object_keys, Duration timeout = 2min) {
+    return wait_for_result<EmptyReply>([&](auto callback) {
+      session_->call_coordinator(AcceptStoryLossRequest{.path = kStoryPath, .object_keys = object_keys}, timeout,
+                                 callback);
+    });
+  }
+
+  void forget_ids_of_pack(const std::string& key) {
+    const Extent pack = parse_pack_key(key).value();
+    ASSERT_GT(
+        std::erase_if(timestamps_, [&](const auto& id) { return pack.start <= id.second && id.second < pack.end; }), 0);
+  }
+
+  // Retries all ids from the holders' files, from evicted ones, from adopted ones, and after a rebuild.
+  void retry_ids_in_each_state(size_t id_count) {
+    ASSERT_NO_FATAL_FAILURE(append_range(0, id_count));
+    ASSERT_NO_FATAL_FAILURE(wait_until_evicted());
+    ASSERT_NO_FATAL_FAILURE(append_range(0, id_count));
+    remove_id_files();
+    restart_nodes();
+    ASSERT_NO_FATAL_FAILURE(append_range(0, id_count));
+    erase_objects("ids/");
+    remove_id_files();
+    restart_nodes();
+    append_range(0, id_count);
+  }
+};
+
+TEST_F(IdEvictionWithLosses, NamedObjectBelowAManifestFreesOnlyItsIds) {
+  const std::string key = start_and_evict_packs(40).at(3);
+  ASSERT_GT(get_catalog_record().extents.front().level, 0);
+  objects_.erase(key);
+  ASSERT_TRUE(accept_loss({key}));
+  forget_ids_of_pack(key);
+  retry_ids_in_each_state(40 * kIdsPerPack);
+}
+
+TEST_F(IdEvictionWithLosses, NamedObjectWithADamagedBlockFreesOnlyItsIds) {
+  const std::string key = start_and_evict_packs(40).at(3);
+  objects_.at(key).front() ^= 1;
+  ASSERT_TRUE(accept_loss({key}));
+  forget_ids_of_pack(key);
+  retry_ids_in_each_state(40 * kIdsPerPack);
+}
+
+TEST_F(IdEvictionWithLosses, LossOfTheCopiesAndOfAPackWithItsSummaryCanBeAccepted) {
+  const std::string key = start_and_evict_packs(40).at(3);
+  erase_objects("ids/");
+  erase_objects(key.substr(0, key.rfind('.')));
+  EXPECT_THAT(append_ids({"new"}).at(0).error().message, testing::HasSubstr("accept-loss"));
+  ASSERT_TRUE(accept_loss({}));
+  forget_ids_of_pack(key);
+  retry_ids_in_each_state(40 * kIdsPerPack);
+}
+
+TEST_F(IdEvictionWithLosses, AcceptanceFailsWhileItCannotCheckANamedObject) {
+  const std::vector<std::string> keys = start_and_evict_packs(40);
+  for (const std::string& key : {keys.at(3), keys.back()}) {
+    objects_.erase(key);
+    store_.set_error_probability(1);
+    EXPECT_FALSE(accept_loss({key}, 20s)) << key;
+    store_.set_error_probability(0);
+    ASSERT_TRUE(accept_loss({key}));
+    EXPECT_EQ(get_catalog_record().lost_through, parse_pack_key(key)->end);
+  }
+}
+
+TEST_F(IdEvictionWithLosses, IdsOutlastTheLossOfAllDisks) {
+  start_and_evict_packs(3);
+  MetadataLoss loss(simulator_, *cluster_);
+  loss.destroy_metadata(100ms, true);
+  for (Host& host : cluster_->get_hosts()) {
+    host.machine.cut_power();
+    host.machine.get_disk().wipe();
+  }
+  ASSERT_TRUE(simulator_.run_until([&] { return !loss.is_recovering(); }, 5min));
+  simulator_.run_for(1min);
+  retry_ids_in_each_state(4 * kIdsPerPack);
+}
+
+TEST_F(IdEviction, ExpiredPartOfACopyFreesOnlyItsIds) {
+  start_cluster({.retention = 5min});
+  archive_range(0, 100);
+  simulator_.run_for(3min);
+  archive_range(100, 100);
+  wait_until_evicted();
+  simulator_.run_for(timestamps_.at("id-99") + 310s - simulator_.get_time());
+  const auto append_other_payload = [this](const char* operation_id) {
+    std::optional<AppendResult> result;
+    writer_->append_event({.payload = "other", .operation_id = operation_id},
+                          [&](const AppendResult& value) { result = value; });
+    simulator_.run_until([&] { return result.has_value(); });
+    return result.value();
+  };
+  const AppendResult reused = append_other_payload("id-0");
+  ASSERT_TRUE(reused && !reused->duplicate);
+  EXPECT_EQ(append_other_payload("id-100").error().code, ErrorCode::kOperationIdConflict);
+  simulator_.run_for(kIdleDuration);
+  wait_until_evicted();
+  EXPECT_EQ(append_other_payload("id-0")->timestamp, reused->timestamp);
+  append_range(100, 100);
 }
 
 TEST_F(IdEviction, DeletesAnInterruptedUploadOnceItIsCovered) {
