@@ -170,7 +170,7 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
   if (is_slow) {
     slow_mirrors_.insert(node.disk);
   } else if (const bool was_slow = slow_mirrors_.erase(node.disk) > 0; node.disk == self_.disk && !load_deadline_) {
-    load_deadline_ = was_slow ? now + (now - start_time_) : now;
+    load_deadline_ = was_slow ? now + std::min<Duration>(now - start_time_, kMaxLoadDuration) : now;
   }
   if (reply) {
     failed_mirrors_.erase(node.disk);
@@ -258,7 +258,8 @@ void MirroredStore::list_keys(const std::string& prefix, Callback<KeyListing> ca
         has_entries ? std::ranges::max_element(listing->entries, {}, &KeyValue::revision)->revision : Revision();
     const size_t retry_count = has_entries ? listing->entries.size() / kKeysPerRetry : 0;
     const MonotonicTime now = runtime_.get_monotonic_time();
-    if (retry_count > 0) listing_deadline_ = std::max(listing_deadline_, now + (now - start_time));
+    if (retry_count > 0)
+      listing_deadline_ = std::max(listing_deadline_, now + std::min<Duration>(now - start_time, kMaxLoadDuration));
     deliver_when_protected(revision, std::move(listing), callback, retry_count);
   });
 }

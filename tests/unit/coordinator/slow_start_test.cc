@@ -56,5 +56,15 @@ TEST_F(SlowStartTest, UsesAnotherMirrorIfTheOtherCoordinatorsNeverLoad) {
   EXPECT_GT(count_keeper_mirrors(), 0);
 }
 
+TEST_F(SlowStartTest, WaitsAtMostFiveMinutesForOtherCoordinatorsAfterALongLoad) {
+  simulator_.run_for(10min);
+  for (const std::string& name : coordinator_names_) get_faults(name).hung_pool_name.reset();
+  simulator_.run_for(10s);
+  for (const size_t index : {1, 2}) cluster_->get_host(coordinator_names_[index]).process->pause();
+  simulator_.run_for(6min);
+  use_coordinator(0);
+  EXPECT_THAT(append_event("lab/new", "new"), Succeeds());
+}
+
 }  // namespace
 }  // namespace storylog
