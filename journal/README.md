@@ -38,6 +38,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 - [fast-failover](fast-failover.md): Why a silent leader has a shorter, adaptive timeout than one that answers
 - [catch-up-pacing](catch-up-pacing.md): Why a catch-up sizes its fetches by their delay
+- [slow-links](slow-links.md): Timeouts that measure silence, for readers and between servers
 - [gray-failures](gray-failures.md): Why peers test a keeper with new connections, and clients have no vote
 - [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
@@ -91,6 +92,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
 - [rollups](rollups.md): Answering `latest` without reading every finished run's pack
+- [summaries](summaries.md): Statistics by group, with the verdict of a replay
 - [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 

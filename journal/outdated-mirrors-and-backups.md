@@ -25,6 +25,8 @@ The other extents are sound: a permanent pack is never replaced, and the tables 
 and it omitted a pack of which only the table was damaged. It now prefers permanent packs, reads each selected pack that has a rival, and takes a damaged table from the summary.
 The collector's last proof also preceded its wait for the mirror by up to three minutes, in which a rebuild could select the pack. It now follows all waits.
 
+`accept-loss --object` at first succeeded during an outage of the archive, without having checked the object or given it up. It now fails with `UNAVAILABLE`.
+
 ## A backup's old subtrees
 
 An absence can be found only by looking, so no check has a constant cost.
@@ -47,13 +49,14 @@ The [history benchmark](history-benchmark.md) counted 116 requests for `archive 
 |---|---|
 | A bucket's marker is checked around every 32nd request, and once before the command relies on its results | 45 of a replay's 48 checks, and two of three requests for each put and listing |
 | A command reads each mirror object once | Half of a replay's reads of the mirror, and two of four in a backup |
+| The check for mixed histories skips the superseded changes of a current release, and the others are read concurrently | Up to ten minutes of changes: 35 objects here |
 | One listing of the location serves a story's subtrees and new packs | Up to three listings per story |
 
 The first sampler skipped 31 checks after each successful one. With 256 threads, every request that began during a check made its own, and half of the puts still had one.
 The cluster, restores, deletions and directories keep their checks: a marker fences a superseded cluster, and a directory can be unmounted and mounted again.
 
 A backup also needs about three requests for each story, even an idle one, so its limit in the benchmark has five per story, like that of `recover`.
-What remains of the fixed cost is the mirror's superseded objects, up to 35 here, which the check for mixed histories reads. [Sizing](../docs/operator/sizing.md#a-year-of-history) has the totals.
+Both commands still read each change since the mirror's last snapshot, which made a replay take 37 or 83 requests, depending on how long the cluster had run. A snapshot now follows 32 changes instead of 128, or more if the metadata exceeds 1 MiB. [Sizing](../docs/operator/sizing.md#a-year-of-history) has the totals.
 
 ## Mixed histories of 0.4.0
 
@@ -71,6 +74,14 @@ before the live one began, and after the fork the two close different timestamps
 
 Two cases remain, and the flag with them. If the live history's clocks were set back, an abandoned segment seems newer than the mirror, and only the first option could exclude it.
 And an object that the catalog names and the copy lacks is replaced by any segments of its range.
+
+A review of that argument found three exemptions in the code through which abandoned events returned without any of those conditions. `MixedHistoryTest` reproduces each, and all are removed.
+
+| Exempt from the evidence | Why that was wrong |
+|---|---|
+| Segments below `archived_through` | It includes the empty start of the first merged extent. After a rollback, that start is exactly the abandoned range, and no copy has the extent's file |
+| Packs | A cluster can go back to 0.4.0 after an upgrade, and the copy keeps the abandoned packs |
+| Lost segments | An abandoned one counted as evidence for the segments before it |
 
 ## Deletions and the archive's mirror
 

@@ -4,13 +4,10 @@ The authors and a reviewer of the redesigns found these by reading their code. U
 
 | Case | Cause | Lead |
 |---|---|---|
-| `set-retention` fails far from etcd | It is conditional on a key that a nearer coordinator changes every second | Forward it to the writer of the running time |
 | Mixed ids slow a spool on a split story. 300 events took 1.1 s instead of 0.07 s | `SpoolBuffer` and `LogSender` use different writer ids | Give them one |
-| A path MTU above 1,600 bytes goes unnoticed | The reachability probe is no larger | Probe with the interface's MTU |
 
 ## Suspicions
 
 Independent testers noted these, and did not confirm them.
 
 - A dataclass that subclasses `dict` and has unusual keys is encoded by its items. 0.4.0 wrote its fields.
-- `tolerated_failure` does not check etcd members whose zone is unknown.

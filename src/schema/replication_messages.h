@@ -55,10 +55,11 @@ struct ReplicaStatus {
   bool declines_leadership = false;  // The keeper was recently slow as a leader.
   Duration follower_latency{};       // The highest in the partitions that the keeper leads, or zero.
   bool is_unreachable = false;       // New connections to the keeper fail.
+  Duration link_delay{};             // See LinkMonitor.
 
   STORYLOG_FIELDS((1, incarnation), (2, disk), (3, revision), (4, is_stopping), (5, sync_delay), (6, durable_index),
                   (7, cluster_time), (8, peak_sync_duration), (9, resource_level), (10, declines_leadership),
-                  (11, follower_latency), (115, is_unreachable))
+                  (11, follower_latency), (115, is_unreachable), (185, link_delay))
 };
 
 // Sends entries to a member. The reply means that the member has synced the epoch's log through the last of them.
@@ -76,9 +77,10 @@ struct ReplicateRequest {
   std::optional<PartitionVersion> version;  // Unless the member is known to have it.
   bool has_normal_peers = false;            // All other members are at ResourceLevel::kNormal.
   Duration silence_timeout{};               // The leader expects to send its next request well within this time.
+  bool was_leader_slow = false;             // It has recently given up a leadership for that reason.
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, member), (4, base_index), (5, commit_index), (6, first_index),
-                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout))
+                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout), (185, was_leader_slow))
 };
 
 struct ProbeReply {

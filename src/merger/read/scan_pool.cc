@@ -68,6 +68,10 @@ bool ScanPool::is_making_progress(const ReadTicket& ticket) const {
   const MonotonicTime now = tiers_.get_monotonic_time();
   const bool uses_archive =
       ticket.queue == &archive_plans_ || ticket.queue == &archive_scans_ || ticket.queue == &archive_summaries_;
+  // The client's hedges come first, because another merger may hold the file.
+  const bool is_hedged = !ticket.start_time || now - *ticket.start_time >= kMaxProgressAge;
+  if (uses_archive ? tiers_.archive.is_downloading_slowly() : is_hedged && tiers_.fetcher.is_downloading_slowly())
+    return true;
   const bool is_summary = ticket.queue == &merged_summaries_ || ticket.queue == &archive_summaries_;
   const bool has_shared_progress = (uses_archive && tiers_.archive.get_last_read_time() > now - kMaxProgressAge) ||
                                    (is_summary && summarizer_.get_last_progress_time() > now - kMaxProgressAge);

@@ -31,7 +31,6 @@ constexpr Duration kAuthenticationRetryDelay = 1s;
 constexpr Duration kMaxTokenSilence = 10s;
 constexpr Duration kConnectionCheckInterval = 1s;
 constexpr Duration kMemberProbeInterval = 15s;
-constexpr Duration kUrgentProbeInterval = 50ms;
 constexpr Duration kElectionProbeRetryDelay = 15ms;
 constexpr Duration kFailureLogInterval = 10s;
 constexpr size_t kMaxActiveRequestCount = 64;
@@ -39,7 +38,7 @@ constexpr size_t kMaxQueuedRequestCount = 32768;
 
 }  // namespace
 
-struct GatewayClient::Request final : RetriedCall::Handler {
+struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
   Request(GatewayClient& client, std::string_view target, SharedBytes body, Callback<json::object> callback)
       : client(client), target(target), body(std::move(body)), callback(std::move(callback)) {}
 
@@ -68,6 +67,17 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     if (!first_member.empty() && (attempts.empty() || is_election_probe)) return {{first_member, first_member}};
     return client.members_;
   }
+
+  Duration measure_transfer_duration(const Address& member, MonotonicTime send_time) override {
+    MonotonicTime progress_time = send_time;
+    for (const auto& attempt : attempts) {
+      if (attempt && attempt->get_address() == member)
+        progress_time = std::max(progress_time, attempt->poll_progress_time());
+    }
+    return progress_time - send_time;
+  }
+
+  Duration get_round_trip_time(const Address& member) override { return client.round_trip_times_[member]; }
 
   bool admit_hedge() override {
     if (is_urgent_probe && attempts.size() == 1) return true;
@@ -176,7 +186,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
   bool is_election_probe = false;
-  RetriedCall call{client.runtime_, *this, &client.health_};
+  RetriedCall call{client.runtime_, *this, &client.health_, this};
 };
 
 GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions options)
@@ -256,7 +266,7 @@ void GatewayClient::add_observer(const std::shared_ptr<MemberObserver>& observer
   std::erase_if(observers_, [](const auto& entry) { return entry.expired(); });
   observers_.push_back(observer);
   if (observer->is_urgent && members_.size() > 1 && !observer_timer_)
-    observer_timer_.emplace(runtime_, kUrgentProbeInterval, [this] { probe_used_members(); });
+    observer_timer_.emplace(runtime_, options_.mirror_probe_interval, [this] { probe_used_members(); });
 }
 
 void GatewayClient::probe_used_members() {
@@ -381,7 +391,11 @@ std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(const Address&
 
 // Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.
 void GatewayClient::prepare_idle_connections() {
-  for (const Address& member : options_.endpoints) idle_connections_[member].push_back(acquire_connection(member));
+  for (const Address& member : options_.endpoints) {
+    std::unique_ptr<HttpConnection> connection = acquire_connection(member);
+    if (connection->is_established()) round_trip_times_[member] = connection->get_round_trip_time();
+    idle_connections_[member].push_back(std::move(connection));
+  }
 }
 
 }  // namespace storylog::etcd

@@ -34,7 +34,8 @@ class GatewayClient {
   GatewayClient(Runtime& runtime, Network& network, EtcdOptions options);
   ~GatewayClient();
 
-  // Calls `callback` within 3 s, or up to 20 s while etcd is slow. `target` must outlive the request.
+  // Calls `callback` within 3 s, or up to 20 s while etcd is slow, apart from slow transfers. `target` must outlive the
+  // request.
   void send_request(std::string_view target, SharedBytes body, Callback<json::object> callback);
   // For a request that may keep a member busy for seconds, even after the client has given up. It is hedged late, and
   // has the longest timeout.
@@ -79,6 +80,7 @@ class GatewayClient {
   NodeHealth health_;
   Address last_endpoint_;
   std::map<Address, std::vector<std::unique_ptr<HttpConnection>>> idle_connections_;
+  std::map<Address, Duration> round_trip_times_;
   std::list<Request> queued_requests_;
   std::list<Request> active_requests_;
   // At most one request whose callback has run. Its attempts stay open, because only a reply tells slow from down.
