@@ -199,10 +199,18 @@ void write_history(const HistoryOptions& options, const std::string& chronicle, 
   }
   for (std::future<void>& thread : threads) thread.get();
   for (size_t index = 0; index < stories.size(); ++index) {
+    const auto has_record = [&] {
+      const auto read_record = [&](auto callback) {
+        (*metadata)->get_key(make_catalog_key(stories[index].id), callback);
+      };
+      return wait_for_result<std::optional<KeyValue>>(runtime, read_record).has_value();
+    };
+    STORYLOG_CHECK(!has_record(), "story {} already has a catalog record", stories[index].path);
     const auto revision = wait_for_result<std::optional<Revision>>(runtime, [&](auto callback) {
       (*metadata)->commit_transaction(make_catalog_write(stories[index].id, {}, records[index]).transaction, callback);
     });
-    STORYLOG_CHECK(revision.has_value(), "story {} already has a catalog record", stories[index].path);
+    // The condition of a hedged transaction fails if its first attempt has committed.
+    STORYLOG_CHECK(revision || has_record(), "cannot write the catalog record of story {}", stories[index].path);
   }
 }
 
