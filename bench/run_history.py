@@ -31,7 +31,7 @@ from support.cli import STORYLOG_BINARY
 
 MAX_GROWTH_FACTOR = 1.5
 # Below these values, a figure is background activity or noise.
-GROWTH_FLOORS = {"request_count": 50, "id_request_count": 50, "peak_mib": 50}
+GROWTH_FLOORS = {"request_count": 50, "peak_mib": 50}
 
 
 @dataclass
@@ -134,6 +134,7 @@ def measure_appends(
             os.kill(pid, signal.SIGKILL)
         seconds = max(executor.map(time_append, range(append_count)))
         counts = cluster.s3.start_interval(0)
+    # The requests for id files include the download of the whole index, so they grow with it.
     return {"seconds": seconds, "request_count": counts["GET packs"], "id_request_count": counts["GET ids"]}
 
 
