@@ -155,17 +155,17 @@ Someone other than its author read each of the first three changes.
 | `test_cluster_version.py` passes the program to run as an argument | The assertions are the same |
 | `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Not reviewed. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
 | `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Not reviewed. It also requires that another story stays live |
-| `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Not reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
-| The simulation and the fault campaign also draw `tiers.evict_ids_after` | Not reviewed. It adds a setting |
+| `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
+| The simulation and the fault campaign also draw `tiers.evict_ids_after` | Reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
-| `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Not reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
+| `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
 | Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Not reviewed. They add checks |
 | `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Not reviewed. The pages of a large listing now time out after 20 s, and the test needs one timeout |
 | The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
-| `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Not reviewed, and looser. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
-| `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Not reviewed. Stricter: the abandoned events no longer return |
-| `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Not reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |
-| The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Not reviewed. The second names the object |
-| The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Not reviewed, and looser. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |
+| `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Reviewed: looser, but only in request counts. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
+| `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Reviewed. Stricter: the abandoned events no longer return |
+| `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |
+| The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Reviewed. The second names the object |
+| The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Reviewed: looser, but only in request counts. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |
 | `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
 | The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Not reviewed. Each seed now draws other faults |
