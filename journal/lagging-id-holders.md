@@ -34,6 +34,6 @@ In the simulator, `LaggingIdHolderTest` stalls the indexing of both holders for 
 | Before | Timed out after 10.3 s |
 | Trims wait for one holder | Below 100 ms |
 
-A step is now limited to 32 MiB of *ids*, estimated from the segments' event counts, which is 5 s of that story. In the same test file, 70 MiB of large events take one step for each holder. Its gain in time was not measured.
+A step is now limited to 32 MiB of *ids*, estimated from the segments' event counts, which is 5 s of that story. In the same test file, 140 MiB of large events take the two holders 2 steps in all, instead of 6. Its gain in time was not measured.
 
 **Remaining.** If one holder lags and the other fails, or both lag by over 20 s, retries and false positives still wait for the index.

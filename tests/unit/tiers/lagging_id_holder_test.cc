@@ -89,7 +89,7 @@ TEST_F(LaggingIdHolderTest, OneCompleteHolderSufficesForTheTrim) {
 
 TEST_F(LaggingIdHolderTest, IndexesLargeSegmentsWithFewIdsInOneStep) {
   set_indexing_stalled(true);
-  for (int index = 0; index < 7; ++index) {
+  for (int index = 0; index < 14; ++index) {
     append_events(20, 512 * kKiB, /*is_compressible=*/false);
     simulator_.run_for(2s);  // A notification lists only the last 5 s of extents.
   }
