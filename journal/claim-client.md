@@ -57,4 +57,5 @@ In 1,000 seeds of `FencedWriterTest`, no event followed a takeover. A few seeds 
 ## Measurements
 
 `bench/run claim-load --finished 100000 --seconds 10`: one story with 6,000 held and 100,000 finished claims, 600 renewals/s and 900 listings of expired claims per second, from one asyncio
-client, on a local cluster of a shared 32-core machine. In three runs, both calls had a p50 of 2.7 to 2.9 ms and a p99 of 4.2 to 4.3 ms. In 0.4.0, one such listing took over 2 s. A million finished claims were not tried.
+client, on a local cluster of a shared 32-core machine. In three runs, both calls had a p50 of 2.7 to 2.9 ms and a p99 of 4.2 to 4.3 ms. In 0.4.0, one such listing took over 2 s.
+With the default million finished claims and `--seconds 20`, on a machine with three times as many runnable threads as cores, the p50 was 3.6 to 3.7 ms and the p99 11, 16 and 13 ms for both calls. Creating those claims took 15 minutes there.
