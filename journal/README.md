@@ -38,6 +38,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 - [fast-failover](fast-failover.md): Why a silent leader has a shorter, adaptive timeout than one that answers
 - [failover-tails](failover-tails.md): What made some failovers slow or needless, and what stalls without a fault
+- [catch-up-pacing](catch-up-pacing.md): Why a catch-up sizes its fetches by their delay
+- [slow-links](slow-links.md): Timeouts that measure silence, for readers and between servers
 - [gray-failures](gray-failures.md): Why peers test a keeper with new connections, and clients have no vote
 - [relay](relay.md): Why one opaque relay replaced ten forwarded requests, and how it lends no rights
 - [lookups-through-keepers](lookups-through-keepers.md): Why a keeper reads a story's cutoff from etcd while the coordinators are slow
@@ -51,6 +53,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [id-file-copies](id-file-copies.md): Giving a new holder its id index without the archive
 - [id-index](id-index.md): Finding the ids of events that have left the keepers
 - [id-runs](id-runs.md): The design that the id index replaced
+- [lagging-id-holders](lagging-id-holders.md): Why keepers trim only what a holder has indexed
 - [expiring-ids](expiring-ids.md): Ids that expire during a call
 - [id-floor](id-floor.md): Servers report which ids may have been reused, so no replay has one twice
 - [leases](leases.md): Leases and conditional claims without server state
@@ -90,6 +93,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
 - [read-budget](read-budget.md): One memory budget for a process's reads
 - [rollups](rollups.md): Answering `latest` without reading every finished run's pack
+- [summaries](summaries.md): Statistics by group, with the verdict of a replay
 - [restarting-agents](restarting-agents.md): Serving many cold reads of the archive at once
 - [tier-reads](tier-reads.md): Reading from several mergers at once
 
@@ -103,7 +107,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [archive-markers](archive-markers.md): Telling an unmounted archive from an empty one
 - [archive-replay](archive-replay.md): Reading an archive without a cluster
 - [backup-manifests](backup-manifests.md): Why a backup lists its objects, and how old ones are deleted
+- [merged-file-placement](merged-file-placement.md): Why three mergers filled their disks, and how long repairs take under faults
+- [outdated-mirrors-and-backups](outdated-mirrors-and-backups.md): What a recovery and a backup may take on trust, and what the checks cost
 - [offline-commands](offline-commands.md): Recovery, replays, verification and backups that start from the catalog
+- [million-stories](million-stories.md): Why a cluster with a million stories did not start
 - [retired-stories](retired-stories.md): Deleted stories leave etcd, and listings outlive a compaction
 - [real-object-stores](real-object-stores.md): libcurl, credentials, throttling and NFS
 - [scrub-pace](scrub-pace.md): How fast to scrub the archive
@@ -130,6 +137,8 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [process-exit](process-exit.md): Flushing writers at exit and on signals
 - [json-output](json-output.md): Replays as JSON on several threads
 - [http-api](http-api.md): Rights, statuses and speed of the HTTP API
+- [log-tools](log-tools.md): Plain JSON Lines and OTLP, and ids that tell a retry from an equal record
+- [web-page](web-page.md): The page of runs: its chart library, what it reads, and why the tail polls
 - [name-resolution](name-resolution.md): Several addresses, and a silent name server
 - [packages-and-payloads](packages-and-payloads.md): Portable packages, NaN and export columns
 
@@ -147,6 +156,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [event-loop](event-loop.md): epoll instead of Boost.Asio
 - [serialization](serialization.md): Message encoding and field numbers
 - [cluster-version](cluster-version.md): One version and one gate for rolling upgrades
+- [rolling-upgrades](rolling-upgrades.md): The test of an upgrade, the graceful stop, and the frozen client protocol
 - [retries-and-callbacks](retries-and-callbacks.md): One mechanism for retries, and one rule for callbacks
 - [shared-requests](shared-requests.md): One request coalescer and one cache
 - [simplification](simplification.md): What removing duplicate mechanisms cost and gained
@@ -172,6 +182,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
 - [campaign-start](campaign-start.md): The campaign start at full size
+- [where-the-time-goes](where-the-time-goes.md): The time of an event and of a machine at full size, beside the limit
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
 
 ## Bugs

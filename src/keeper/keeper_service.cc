@@ -12,6 +12,13 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 100ms;
 
+// A saturated keeper takes tens of milliseconds to read each connection once. The steps of the handoff that relieves it
+// must not each wait that long, nor must the requests on which the appends of other keepers depend.
+template <typename Request>
+constexpr bool kHasPriority =
+    std::is_same_v<Request, HandOffShardRequest> || std::is_same_v<Request, TransferShardRequest> ||
+    std::is_same_v<Request, RegisterIdsRequest> || std::is_same_v<Request, ResolveIdsRequest>;
+
 // Returns the number of event records. Their content is validated after admission.
 Result<size_t> validate_append_framing(const AppendCall& call) {
   if (call.request.sequence == 0) return Error{ErrorCode::kInvalidArgument, "append request has sequence=0"};
@@ -64,6 +71,7 @@ template <typename Request, typename Function>
 void KeeperService::register_partition_handler(Function get_partition) {
   context_.node.server.register_handler<Request>(
       [this, get_partition](Request request, Responder<typename Request::Reply> responder) {
+        if (kHasPriority<Request>) responder.raise_connection_priority();
         const PartitionId partition = std::invoke(get_partition, request);
         PartitionReplica* replica = find_replica(partition);
         if (replica == nullptr) return send_rejection(responder, make_no_replica_rejection(partition));
@@ -119,6 +127,7 @@ void KeeperService::register_handlers() {
       [this](const GetKeeperLoadRequest& request, const Responder<KeeperLoad>& responder) {
         if (auto valid = validate_recipient(context_.node.self, request.node_name); !valid)
           return responder.send_error(valid.error());
+        responder.raise_connection_priority();  // A late report misses the balancer's round.
         if (request.has_allowances) {
           context_.quotas.set_allowances(request.allowances, context_.node.runtime.get_monotonic_time());
           quota_file_.store_allowances(request.allowances);
@@ -140,7 +149,14 @@ bool KeeperService::is_peer(const Address& address) const {
 
 FeedIndex* KeeperService::find_feed_index(PartitionId partition) {
   PartitionReplica* replica = find_replica(partition);
-  return replica == nullptr ? nullptr : &replica->get_feed_index();
+  return replica == nullptr || has_stopped_feeds_ ? nullptr : &replica->get_feed_index();
+}
+
+void KeeperService::stop_feeds() {
+  has_stopped_feeds_ = true;
+  const std::string message = fmt::format("{} is stopping", context_.node.self.name);
+  for (auto& [partition, replica] : replicas_)
+    replica.get_feed_index().reject_feeds(make_wrong_keeper_rejection(message, replica.get_route()));
 }
 
 Rejection KeeperService::make_no_replica_rejection(PartitionId partition) const {
@@ -264,7 +280,8 @@ void KeeperService::release_trimmed_memory() {
 
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
-  context_.tick_selector.update_tick(interval, resource_monitor_.get_cpu_meter().get_tick_utilization());
+  const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
+  context_.tick_selector.update_tick(interval, cpu_meter.get_tick_utilization(), cpu_meter.is_loop_bottleneck());
   context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   release_trimmed_memory();

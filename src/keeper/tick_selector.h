@@ -21,8 +21,9 @@ class TickSelector {
   void count_registration(size_t id_count);
   // `latency` is the time from the creation of a leader's entry until its commit.
   void count_commit(Duration latency);
-  // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper.
-  void update_tick(Duration interval, double utilization);
+  // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper. For
+  // `is_loop_bottleneck`, see CpuMeter.
+  void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false);
 
   // Returns the tick of the log entries.
   Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
@@ -59,8 +60,8 @@ class TickSelector {
   double predict_work_ratio(const Level& level) const;
   // `margin` is the share of each limit that must remain unused.
   bool is_level_sufficient(size_t level_index, double margin) const;
-  // Returns more than `utilization`, which lags, if the work since the last update is well above its average.
-  double extrapolate_utilization(Duration interval, double utilization) const;
+  // Returns the factor by which rising work will have raised the utilization at the next update, or 1.
+  double update_work_trend(Duration interval);
   void update_averages(Duration interval, double utilization);
   void change_level(size_t level_index);
 
@@ -68,11 +69,14 @@ class TickSelector {
   size_t min_level_index_ = 0;
   size_t level_index_ = 0;
   bool is_idle_ = may_be_idle_;
-  Load counts_;  // This and the next are since the last update.
+  double loop_bottleneck_share_ = 0;  // Of the recent updates.
+  Load counts_;                       // This and the next are since the last update.
   std::bitset<16384> writer_hashes_;
   Load rates_;
   double writer_count_ = 0;
   double utilization_ = 0;
+  double work_rate_ = 0;    // In the last interval.
+  double work_factor_ = 0;  // Its ratio to that of the previous one.
   Duration level_duration_{};
   Duration min_level_duration_;      // Before a change to a lower level.
   bool has_lowered_level_ = false;   // In the last change.

@@ -13,6 +13,7 @@ constexpr const char* kPackPrefix = "packs/";
 constexpr std::string_view kPackSuffix = ".pack";
 constexpr std::string_view kSummarySuffix = ".summary";
 constexpr std::string_view kRollupSuffix = ".rollup";
+constexpr std::string_view kStatisticsSuffix = ".statistics";
 
 // The extent of a rollup's segment is that of its manifest, with the `bytes` and the index of the segment.
 inline bool is_rollup(const Extent& extent) { return extent.level > 0 && extent.index_size_bytes > 0; }
@@ -28,5 +29,8 @@ std::string make_pack_key_bound(StoryId story, Timestamp end);
 // Returns `start`, `end`, `file`, `level`, `pack_story` and `pack_generation` of the pack to which `key` belongs, with
 // any suffix. Returns nothing for another key.
 std::optional<Extent> parse_pack_key(std::string_view key);
+
+// Returns zero unless `key` is that of a pack, of a shared file's original object, or of a successor.
+SegmentFileId parse_object_file(std::string_view key);
 
 }  // namespace storylog

@@ -19,6 +19,7 @@ constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
 // A client may start this many at once, and regains kHedgesPerCheck in every kConnectionCheckInterval.
 constexpr size_t kMaxHedgeBurst = 16;
 constexpr size_t kHedgesPerCheck = 2;
+constexpr Duration kExpensiveHedgeDelay = 5s;
 constexpr Duration kRetryDelay = 40ms;  // Once every member has been tried.
 // A password check costs a member about 100 ms of CPU time, even if the client has given up. All nodes authenticate
 // together after a restart of etcd, so each must wait for the checks of all others instead of repeating its own.
@@ -37,7 +38,7 @@ constexpr size_t kMaxQueuedRequestCount = 32768;
 
 }  // namespace
 
-struct GatewayClient::Request final : RetriedCall::Handler {
+struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
   Request(GatewayClient& client, std::string_view target, SharedBytes body, Callback<json::object> callback)
       : client(client), target(target), body(std::move(body)), callback(std::move(callback)) {}
 
@@ -50,6 +51,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   Duration get_hedge_delay() const {
     if (is_election_probe) return RetryPolicy::kNever;
     if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
+    if (is_expensive) return kExpensiveHedgeDelay;
     return is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay;
   }
 
@@ -65,6 +67,17 @@ struct GatewayClient::Request final : RetriedCall::Handler {
     if (!first_member.empty() && (attempts.empty() || is_election_probe)) return {{first_member, first_member}};
     return client.members_;
   }
+
+  Duration measure_transfer_duration(const Address& member, MonotonicTime send_time) override {
+    MonotonicTime progress_time = send_time;
+    for (const auto& attempt : attempts) {
+      if (attempt && attempt->get_address() == member)
+        progress_time = std::max(progress_time, attempt->poll_progress_time());
+    }
+    return progress_time - send_time;
+  }
+
+  Duration get_round_trip_time(const Address& member) override { return client.round_trip_times_[member]; }
 
   bool admit_hedge() override {
     if (is_urgent_probe && attempts.size() == 1) return true;
@@ -98,7 +111,7 @@ struct GatewayClient::Request final : RetriedCall::Handler {
 
     Result<json::object, GatewayError> reply =
         response ? parse_reply(response->status, response->body) : GatewayError{response.error()};
-    if (reply && !is_authentication()) client.record_latency(attempt_start_times[attempt_index]);
+    if (reply && !is_authentication() && !is_expensive) client.record_latency(attempt_start_times[attempt_index]);
     if (!callback) return client.expired_request_.clear();
     if (reply) {
       const bool has_new_leader = client.observe_term(*reply);
@@ -169,10 +182,11 @@ struct GatewayClient::Request final : RetriedCall::Handler {
   std::vector<std::unique_ptr<HttpConnection>> attempts;  // An attempt that has ended is null.
   std::vector<MonotonicTime> attempt_start_times;
   bool has_timed_out = false;
+  bool is_expensive = false;
   Address last_member;  // Of the newest attempt.
   bool is_urgent_probe = false;
   bool is_election_probe = false;
-  RetriedCall call{client.runtime_, *this, &client.health_};
+  RetriedCall call{client.runtime_, *this, &client.health_, this};
 };
 
 GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions options)
@@ -200,11 +214,22 @@ GatewayClient::GatewayClient(Runtime& runtime, Network& network, EtcdOptions opt
 GatewayClient::~GatewayClient() = default;
 
 void GatewayClient::send_request(std::string_view target, SharedBytes body, Callback<json::object> callback) {
+  queue_request(target, std::move(body), /*is_expensive=*/false, std::move(callback));
+}
+
+void GatewayClient::send_expensive_request(std::string_view target, SharedBytes body, Callback<json::object> callback) {
+  queue_request(target, std::move(body), /*is_expensive=*/true, std::move(callback));
+}
+
+void GatewayClient::queue_request(std::string_view target, SharedBytes body, bool is_expensive,
+                                  Callback<json::object> callback) {
   if (queued_requests_.size() >= kMaxQueuedRequestCount) {
     const Error error = make_error(ErrorCode::kUnavailable, "{} etcd requests are queued", queued_requests_.size());
     return runtime_.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
   }
-  queued_requests_.emplace_back(*this, target, std::move(body), std::move(callback));
+  Request& request = queued_requests_.emplace_back(*this, target, std::move(body), std::move(callback));
+  request.is_expensive = is_expensive;
+  if (is_expensive) request.deadline += kMaxRequestTimeout - std::exchange(request.timeout, kMaxRequestTimeout);
   start_queued_requests();
 }
 
@@ -366,7 +391,11 @@ std::unique_ptr<HttpConnection> GatewayClient::acquire_connection(const Address&
 
 // Keeps a connection to every member open, so that a failover does not wait for a TCP handshake.
 void GatewayClient::prepare_idle_connections() {
-  for (const Address& member : options_.endpoints) idle_connections_[member].push_back(acquire_connection(member));
+  for (const Address& member : options_.endpoints) {
+    std::unique_ptr<HttpConnection> connection = acquire_connection(member);
+    if (connection->is_established()) round_trip_times_[member] = connection->get_round_trip_time();
+    idle_connections_[member].push_back(std::move(connection));
+  }
 }
 
 }  // namespace storylog::etcd

@@ -10,8 +10,9 @@
 namespace storylog {
 namespace {
 
-// More than an Ethernet frame holds. With the 9 KB of a jumbo frame, the tests delayed failovers on slow links.
-constexpr size_t kPaddingBytes = 1600;
+// More than an Ethernet frame holds. The 9 KB of a jumbo frame would delay failovers on links too slow to have those.
+constexpr uint64_t kMinPaddingBytes = 1600;
+constexpr uint64_t kMaxPaddingBytes = 9216;
 constexpr Duration kTestInterval = 250ms;
 // After a failure, several peers test at once.
 constexpr Duration kFrequentTestInterval = 60ms;
@@ -77,8 +78,9 @@ void ReachabilityMonitor::request_test(const NodeEndpoint& peer) {
       kMinTestTimeout + stall_margin + kRoundTripsPerTest * std::ranges::min(round_trip_times_), kMaxTestTimeout);
   // A failover then needs no handshake, and can use a peer that has ceased to accept connections.
   context_.replicate_rpc.open_connection(peer.address);
-  context_.control_rpc.call(peer.address, TestAddressRequest{context_.node.self.address, timeout}, timeout + 1s,
-                            scope_.bind([=, this](const Result<TestAddressReply>& reply) {
+  context_.control_rpc.call(peer.address,
+                            TestAddressRequest{context_.node.self.address, timeout, context_.options.mtu_bytes},
+                            timeout + 1s, scope_.bind([=, this](const Result<TestAddressReply>& reply) {
                               if (reply) handle_test_reply(peer, *reply, now, timeout);
                             }));
 }
@@ -106,7 +108,8 @@ void ReachabilityMonitor::run_test(const TestAddressRequest& request, const Resp
                           context_.get_monotonic_time() - start_time});
     test_clients_.erase(client);
   };
-  client->call(request.address, EchoRequest{std::string(kPaddingBytes, ' ')},
+  client->call(request.address,
+               EchoRequest{std::string(std::clamp(request.mtu_bytes, kMinPaddingBytes, kMaxPaddingBytes), ' ')},
                std::clamp(request.timeout, kMinTestTimeout, kMaxTestTimeout), on_reply);
 }
 

@@ -68,6 +68,7 @@ class Reconfiguration {
   // Returns for how long the other candidates wait for the current step after the claim.
   Duration get_step_timeout() const;
 
+  bool is_transferring() const;
   bool is_return_of_slow_leader() const;
   bool may_still_be_slow() const;
   bool is_failover_by_non_member() const;

@@ -58,6 +58,9 @@ void FollowerStream::send_request(const std::vector<LogEntry>& entries) {
                            .entries = std::move(batch.headers),
                            .has_normal_peers = has_normal_peers_,
                            .silence_timeout = state_.context.announced_silence_timeout};
+  if (request.commit_index == 0)
+    request.was_leader_slow =
+        state_.context.slow_leader_hold_down.was_recently_active(state_.context.get_monotonic_time());
   const PartitionVersion& version = state_.key.get_version();
   if (std::exchange(sent_revision_, version.revision) < version.revision) request.version = version;
   sent_index_ = entries.back().index;
@@ -109,8 +112,10 @@ void FollowerStream::handle_error(const Error& error) {
 
 bool FollowerStream::has_failed() const {
   const ReplicationContext& context = state_.context;
-  return has_restarted_ || status_.is_stopping ||
-         context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
+  if (has_restarted_ || status_.is_stopping) return true;
+  // The pending request's timeout decides, because it excludes a slow transfer.
+  if (sent_index_ > synced_index_ && !is_retrying_) return false;
+  return context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
 }
 
 bool FollowerStream::has_much_faster_disk() const {
@@ -122,8 +127,10 @@ bool FollowerStream::has_much_faster_disk() const {
 }
 
 std::optional<Duration> FollowerStream::get_ready_duration() const {
-  const MonotonicTime now = state_.context.get_monotonic_time();
-  if (!ready_since_ || now - last_acknowledgement_time_ > state_.context.options.failover_timeout) return std::nullopt;
+  const ReplicationContext& context = state_.context;
+  const MonotonicTime now = context.get_monotonic_time();
+  if (!ready_since_ || now - last_acknowledgement_time_ > context.options.failover_timeout + context.link_delay)
+    return std::nullopt;
   return now - *ready_since_;
 }
 

@@ -102,6 +102,7 @@ void SimulatedCluster::start_process(Host& host) {
   options.role = *host.role;
   options.name = host.get_name();
   options.zone = host.zone;
+  if (!host.zone.empty()) options.coordinator.etcd_zones = {"zone-0", "zone-1", "zone-2"};
   options.boot_id = fmt::format("{}/{}", host.machine_name, host.boot_count);
   if (scenario_.has_machine_labels) options.machine = host.machine_name;
   options.keeper.claim_load_observer = std::bind_front(&ClaimLoadChecker::record_load, &workload_.claim_loads);
@@ -109,10 +110,10 @@ void SimulatedCluster::start_process(Host& host) {
   const auto open_archive = [this](ClusterId) {
     return scenario_.has_archive ? &simulator_.get_object_store() : nullptr;
   };
-  process.emplace<Node>(process, process.get_metadata(), open_archive, std::move(options))
-      .guard_metadata(process.get_metadata(), [&process] {
-        process.terminate_process({ErrorCode::kUnavailable, "restart"});
-      });
+  host.node = &process.emplace<Node>(process, process.get_metadata(), open_archive, std::move(options));
+  host.node->guard_metadata(process.get_metadata(), [&process] {
+    process.terminate_process({ErrorCode::kUnavailable, "restart"});
+  });
 }
 
 }  // namespace storylog::simulation

@@ -72,8 +72,9 @@ struct FakeMember {
       }
       reply["more"] = key != end;
     }
-    if (reply_delay == 0s) return send_reply(connection, 200, reply);
-    delayed_replies.emplace(runtime.get_monotonic_time() + reply_delay,
+    const Duration delay = reply_delay + (range.contains("range_end") ? range_delay : 0s);
+    if (delay == 0s) return send_reply(connection, 200, reply);
+    delayed_replies.emplace(runtime.get_monotonic_time() + delay,
                             [&connection, reply] { send_reply(connection, 200, reply); });
   }
 
@@ -112,6 +113,7 @@ struct FakeMember {
   std::vector<std::unique_ptr<Connection>> connections;
   std::unique_ptr<Listener> listener;
   Duration reply_delay{};
+  Duration range_delay{};  // In addition.
   std::multimap<MonotonicTime, Task> delayed_replies;
   PeriodicTimer timer;
   Runtime& runtime;
@@ -158,6 +160,23 @@ TEST_F(GatewayLoadTest, RequestsSucceedWhileEveryReplyTakesSevenSeconds) {
   EXPECT_TRUE(simulator_.run_until([&] { return has_failed; }, 4s));
 }
 
+TEST_F(GatewayLoadTest, SlowTransfersOutlastTheTimeoutAndAreRarelyRepeated) {
+  constexpr size_t kListingCount = 4;
+  for (int index = 0; index < 900; ++index) member_.keys.insert(fmt::format("/storylog/{:04000}", index));
+  MetadataStore& store = start_client();
+  simulator_.get_network().set_link_faults("client-0", {.delay = 150ms, .bytes_per_second = 2'500'000});
+  simulator_.run_for(2s);
+  for (size_t count = 0; count < kListingCount; ++count) {
+    store.list_keys("", [this](const Result<KeyListing>& listing) {
+      ASSERT_TRUE(listing) << listing.error().message;
+      EXPECT_EQ(listing->entries.size(), member_.keys.size());
+      ++success_count_;
+    });
+  }
+  // One copy of each listing takes 7.7 s.
+  EXPECT_TRUE(simulator_.run_until([this] { return success_count_ == kListingCount; }, 14s));
+}
+
 TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   for (uint64_t index = 0; index < 100'000; ++index) {
     member_.keys.insert(fmt::format("/storylog/stories/lab-{}/story-{}", index % 7, index));
@@ -167,13 +186,28 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   start_client().list_keys("", [&](Result<KeyListing> result) { listing = std::move(*result); });
   ASSERT_TRUE(simulator_.run_until([&] { return member_.range_request_count == 100; }));
   member_process_.pause();  // One page times out.
-  simulator_.run_for(4s);
+  simulator_.run_for(21s);
   member_process_.resume();
   ASSERT_TRUE(simulator_.run_until([&] { return listing.has_value(); }));
   EXPECT_TRUE(std::ranges::equal(listing.value().entries, member_.keys, {},
                                  [](const KeyValue& entry) { return "/storylog/" + entry.key; }));
   EXPECT_LT(member_.visited_key_count, 20 * member_.keys.size());
   EXPECT_LT(member_.range_request_count, member_.keys.size() / 500);
+}
+
+TEST_F(GatewayLoadTest, SlowPagesOfALargeListingAreNotRepeated) {
+  for (uint64_t index = 0; index < 2500; ++index) member_.keys.insert(fmt::format("/storylog/stories/lab/{}", index));
+  const auto count_requests = [this](Duration page_delay) {
+    member_.range_request_count = 0;
+    std::optional<Result<KeyListing>> listing;
+    start_client().list_keys("stories/", [&](Result<KeyListing> result) { listing = std::move(result); });
+    member_.range_delay = page_delay;
+    EXPECT_TRUE(simulator_.run_until([&] { return listing.has_value(); }, 10min));
+    EXPECT_TRUE(listing.value() && (*listing)->entries.size() == member_.keys.size());
+    return member_.range_request_count;
+  };
+  const size_t fast_count = count_requests(0s);
+  EXPECT_EQ(count_requests(4s), fast_count);
 }
 
 TEST_F(GatewayLoadTest, LeavesASilentMemberQuicklyButNotEachOfSeveralSlowOnes) {

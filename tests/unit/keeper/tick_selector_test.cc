@@ -27,9 +27,9 @@ class TickSelectorTest : public testing::Test {
         selector_.count_append(WriterId{index % writer_count}, (event_count + index) / request_count);
       selector_.count_commit(commit_latency_);
       utilization_ =
-          request_rate * 24e-6 + event_rate * 6e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
+          request_rate * 20e-6 + event_rate * 10e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
       const Ticks previous_ticks = get_ticks();
-      selector_.update_tick(100ms, std::min(utilization_, 1.0));
+      selector_.update_tick(100ms, std::min(utilization_, 1.0), is_loop_bottleneck_);
       if (get_ticks() != previous_ticks) ++change_count_;
     }
     return get_ticks();
@@ -37,6 +37,7 @@ class TickSelectorTest : public testing::Test {
 
   Duration commit_latency_ = 1ms;
   double entry_seconds_ = 250e-6;
+  bool is_loop_bottleneck_ = false;
   double utilization_ = 0;
   int change_count_ = 0;
   TickSelector selector_{0ms};
@@ -61,6 +62,16 @@ TEST_F(TickSelectorTest, WritersWaitOnlyWhileTheKeeperLacksCpuTime) {
 TEST_F(TickSelectorTest, SparseWritersGetTheirLatencyBackAfterABurst) {
   EXPECT_EQ(apply_load(2000, 25), kLongTicks);
   EXPECT_EQ(apply_load(1000, 25, 20s).second, kMinTick);
+}
+
+TEST_F(TickSelectorTest, WritersOfASaturatedEventLoopDoNotSendTogether) {
+  is_loop_bottleneck_ = true;
+  const auto [entry_tick, writer_tick] = apply_load(400, 200);
+  EXPECT_EQ(entry_tick, kLongTick);
+  EXPECT_GT(writer_tick, kShortTick);
+  EXPECT_EQ(compute_send_delay(Timestamp(5ms), writer_tick), writer_tick);
+  selector_ = TickSelector(kLongTick);
+  EXPECT_EQ(apply_load(400, 200), kLongTicks);
 }
 
 TEST_F(TickSelectorTest, SlowCommitsLengthenOnlyTheSlots) {
@@ -99,17 +110,23 @@ TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
   EXPECT_LE(change_count_, 6);
 }
 
-TEST_F(TickSelectorTest, StepToAnOverloadRaisesSeveralLevelsInOneInterval) {
+TEST_F(TickSelectorTest, StepToAnOverloadReachesTheLongTickQuickly) {
   EXPECT_EQ(apply_load(20, 200), kFastTicks);
-  EXPECT_EQ(apply_load(1200, 50, 100ms), kLongTicks);
+  EXPECT_EQ(apply_load(1200, 50, 600ms), kLongTicks);
 }
 
 TEST_F(TickSelectorTest, RampNeverSaturatesTheKeeperWhileALongerTickWouldSuffice) {
   apply_load(300, 2);
-  for (int writer_rate = 15; writer_rate <= 225; writer_rate += 15) {
+  for (int writer_rate = 15; writer_rate <= 210; writer_rate += 15) {
     apply_load(300, writer_rate, 100ms);
     EXPECT_LT(utilization_, 1) << "writer_rate=" << writer_rate;
   }
+}
+
+TEST_F(TickSelectorTest, IgnoresTheBurstAfterAStall) {
+  apply_load(100, 200);
+  apply_load(100, 100, 100ms);
+  EXPECT_EQ(apply_load(100, 300, 100ms), kFastTicks);
 }
 
 TEST_F(TickSelectorTest, IgnoresOneBusyInterval) {

@@ -5,6 +5,8 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_objects.h"
+#include "merger/files/prefix_rollup.h"
+#include "merger/summary/statistics.h"
 #include "metadata/keys.h"
 #include "schema/protocol/admin_messages.h"
 #include "simulation/harness/metadata_loss.h"
@@ -56,8 +58,16 @@ class Packs : public ArchiveCluster {
     wait_until_archived();
     simulator_.run_for(70 * options_.collect_interval + 40 * options_.archive_grace);
     const std::vector<ListedPack> packs = list_story_packs();
-    EXPECT_EQ(packs.size(), count_live_packs(get_catalog_record().extents));
-    for (const ListedPack& pack : packs) EXPECT_EQ(pack.objects.size(), pack.name.level > 0 ? 3 : 2);
+    const CatalogRecord record = get_catalog_record();
+    const Extent* last_pack = find_prefix_rollup_pack(record, options_.collect_interval);
+    EXPECT_EQ(packs.size(), count_live_packs(record.extents));
+    for (const ListedPack& pack : packs) {
+      const bool may_have_statistics =
+          pack.name.is_permanent() && pack.find_object()->size_bytes > kMaxDerivedPackBytes;
+      const size_t statistics_count = may_have_statistics && pack.find_object(kStatisticsSuffix) != nullptr ? 1 : 0;
+      const size_t prefix_rollup_count = last_pack != nullptr && last_pack->file == pack.name.file ? 1 : 0;
+      EXPECT_EQ(pack.objects.size(), prefix_rollup_count + (pack.name.level > 0 ? 4 : 2 + statistics_count));
+    }
   }
 };
 
@@ -209,6 +219,26 @@ TEST_F(Packs, MergersBelowTheirDiskReserveStillArchive) {
   options_.disk_reserve_bytes = UINT64_MAX / 8;
   start_and_archive_events();
   expect_all_events(Tier::kArchive);
+}
+
+// The merger holds only second copies, and its disk has room for 50 s of them.
+TEST_F(Packs, AFillingDiskIsFreedBeforeItIsFull) {
+  options_.archive_after = 1h;
+  options_.archive_grace = 20s;
+  options_.collect_interval = 1min;
+  options_.disk_reserve_bytes = 64 * kKiB;
+  start_cluster();
+  append_events();
+  wait_until_merged();
+  list_holders().at(list_holders().front() == &find_owner() ? 1 : 0)->machine.get_disk().get_faults().capacity_bytes =
+      50 * 256 * kKiB;
+  const uint64_t initial_count = get_coverage_counts().at("merger.disk_full");
+  for (int round = 0; round < 120; ++round) {
+    append_events(16, 16 * kKiB, false);
+    simulator_.run_for(1s);
+  }
+  EXPECT_EQ(get_coverage_counts().at("merger.disk_full"), initial_count);
+  expect_all_events();
 }
 
 TEST_F(Packs, ALongStayInTheMergedTierDoesNotLetCompactionsRejectThePacks) {
