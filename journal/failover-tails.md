@@ -54,11 +54,11 @@ On 81 keepers whose hosts withheld 0.15-0.22 cores at the median and 1.3 at most
 
 | In about 65 s | Two runs with these rules | 0.4.0 |
 |---|---|---|
-| Failovers: epochs that exclude a keeper. Each is followed by one or two more | 9, 6 | 5 |
+| Failovers: epochs that exclude a keeper. Each is followed by one or two more | 9, and 6 in the logs of 54 keepers | 5 |
 | Replicas that the balancer moved to another keeper | 18, 10 | 0 |
 
-So most of the difference is the balancer, which now relieves saturated keepers. The remaining failovers are of the same order as with a fixed 200 ms, and these machines stop for up to 600 ms.
-Three runs cannot show whether 9 and 6 exceed 5. A timeout above `failover_timeout` would avoid some, but a stall that long costs more than the failover.
+So most of the difference is the balancer, which now relieves saturated keepers. The remaining failovers also occur with a fixed 200 ms, since these machines stop for up to 600 ms.
+They are about twice as many, in too few runs to be sure, and the logs do not show which rule started them. A timeout above `failover_timeout` would avoid some, but a stall that long costs more than the failover.
 
 ## Figures
 
