@@ -144,7 +144,7 @@ Someone other than its author read each of the first three changes.
 | The runbook's `claims list` has a timeout of 60 s instead of 10 s | Looser in time, like the file's other calls. It now fails on an error, which it took for an empty list |
 | `AFastClaimAndASlowActivationNeedOneEpoch` is no longer an expected failure | Stricter |
 | `FailoverLatencyTest.LeaderThatOnlyClientsReach` allows 150 ms instead of 230 | Stricter |
-| `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Not reviewed. The assertions are the same, and a slow disk no longer prevents their precondition |
+| `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Reviewed. It still fails unless a listing outlives its first revision, and then requires every key at one revision |
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
 | The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
 | The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
@@ -154,13 +154,13 @@ Someone other than its author read each of the first three changes.
 | `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Stricter. The take must win during the outage |
 | `test_cluster_version.py` passes the program to run as an argument | The assertions are the same |
 | `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Not reviewed. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
-| `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Not reviewed. It also requires that another story stays live |
+| `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Reviewed. Stricter: it also requires that another story stays live |
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
 | `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
 | Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Not reviewed. They add checks |
-| `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Not reviewed. The pages of a large listing now time out after 20 s, and the test needs one timeout |
+| `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Reviewed. The limits on keys and requests are the same. The pause must exceed the 20 s after which a page of a large listing now times out |
 | The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
 | `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Reviewed: looser, but only in request counts. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
 | `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Reviewed. Stricter: the abandoned events no longer return |
@@ -168,4 +168,4 @@ Someone other than its author read each of the first three changes.
 | The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Reviewed. The second names the object |
 | The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Reviewed: looser, but only in request counts. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |
 | `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
-| The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Not reviewed. Each seed now draws other faults |
+| The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Reviewed. No fault or check is removed. The earlier link faults have five of seven draws |

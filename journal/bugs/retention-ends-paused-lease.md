@@ -30,7 +30,10 @@ The request also makes a leader load a table that no call needs; otherwise an ab
 disks must not keep the mergers from freeing space.
 
 A story that awaits `accept-loss` is not covered. Its shard has no `open_from`, so it would keep all of its files for as long as no operator acts, and the acceptance already permits claims
-to be won again.
+to be won again. No other full load is covered either, which is an [open bug](full-load-ends-paused-lease.md).
+
+**Third case.** The retention was extended or removed after the cutoff had passed the claim, and before the load. The leader judged the claim's age by the new retention, extended nothing,
+and then acted on the old cutoff. It now extends every running lease that the cutoff would end. `ClaimRetentionTest` has both changes.
 
 **Tests.** `test_claim_outlasts_the_retention_while_its_lease_is_paused`, `ClaimOutlastsTheRetentionAndALeaderWhileItsLeaseIsPaused`,
 `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger`, `MergersKeepTheEventsOfATableThatCannotBeLoaded` and `AbandonedClaimDoesNotKeepExpiredFiles`.

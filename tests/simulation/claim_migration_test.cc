@@ -1,4 +1,6 @@
 // The full load of claims that a release before 0.5.0 has stored.
+#include <gtest/gtest-spi.h>
+
 #include "schema/keeper_control_messages.h"
 #include "simulation/claim_leader_fixture.h"
 
@@ -123,6 +125,20 @@ TEST_F(ClaimMigrationTest, LoadWithoutACallIsRepeatedAfterAnOutageOfTheMergers) 
   simulator.get_network().heal_all();
   simulator.run_for(1min);
   EXPECT_EQ(replay_events({.kinds = {std::string(kClaimRenewalKind)}}).size(), 1);
+}
+
+// See journal/bugs/full-load-ends-paused-lease.md.
+TEST_F(ClaimMigrationTest, KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
+  create_story({.retention = 1min});
+  append_update("job", "renew", R"(,"lease":"30s")");
+  simulator.run_for(10s);
+  isolate_mergers();
+  remove_claim_summary();
+  ASSERT_THAT(run_call({.action = kRenew}), HasClaimError(ErrorCode::kUnavailable));
+  simulator.run_for(1min);
+  simulator.get_network().heal_all();
+  const ClaimState state = get_state("job");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ClaimState::kHeld), "state");
 }
 
 TEST_F(ClaimMigrationTest, InterruptedLoadIsRepeated) {

@@ -244,13 +244,14 @@ void ClaimStore::run_maintenance() {
   get_shard().ids->get_published_ids(shard_).keep_filters();  // So that a finish needs no merger.
   if (!may_have_expired(table_.get_min_retention_start(), /*lead=*/get_min_retention() / 2)) return;
   refresh_cutoff([this](std::optional<Duration> retention) {
-    if (retention) extend_endangered_leases(*retention);
+    if (retention) extend_endangered_leases(*retention, summary_.expired_through);
   });
 }
 
-void ClaimStore::extend_endangered_leases(Duration retention) {
+void ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) {
   if (state_ != State::kReady || !can_allocate_stamp()) return;
-  for (ClaimRecord& record : table_.list_endangered_leases(retention, read_clocks(), summary_.is_lease_clock_stopped)) {
+  for (ClaimRecord& record :
+       table_.list_endangered_leases(retention, cutoff, read_clocks(), summary_.is_lease_clock_stopped)) {
     writer_.prepare_entry();
     const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
     store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
@@ -278,7 +279,7 @@ void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> cal
     if (status->expired_through > summary_.expired_through) {
       if (status->expired_through > table_.get_min_retention_start()) {
         if (state_ == State::kReady && !can_allocate_stamp()) return callback(std::nullopt);
-        extend_endangered_leases(retention);
+        extend_endangered_leases(retention, status->expired_through);
       }
       summary_.expired_through = status->expired_through;
       log_summary();

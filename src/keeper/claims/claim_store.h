@@ -104,7 +104,7 @@ class ClaimStore {
   void update_lease_clock();
   // Stores a checkpoint that extends each claim which `retention` would end during its lease. It ignores quotas and
   // back pressure, which are what pauses a lease, and stores at most two events for a claim in each retention period.
-  void extend_endangered_leases(Duration retention);
+  void extend_endangered_leases(Duration retention, Timestamp cutoff);
   // Requires that `partition_clock` was read after the lease clock was advanced.
   ClaimTime make_claim_time(Timestamp partition_clock) const;
   void log_summary();

@@ -139,18 +139,20 @@ bool ClaimTable::has_unconfirmed_expiry(ClaimTime time) const {
   return next != ids_by_lease_end_.end() && next->first <= time.lease_clock + time.unconfirmed_time;
 }
 
-std::vector<ClaimRecord> ClaimTable::list_endangered_leases(Duration retention, ClaimTime time,
+std::vector<ClaimRecord> ClaimTable::list_endangered_leases(Duration retention, Timestamp cutoff, ClaimTime time,
                                                             bool is_clock_stopped) const {
   std::vector<ClaimRecord> records;
   for (const auto& [claim_id, entry] : entries_) {
     const ClaimRecord& record = entry.record;
     const Duration age = time.partition_clock - record.get_retention_start();
+    const bool is_below_cutoff = record.get_retention_start() < cutoff;
     // A retention that was shortened below the lease ends the claim.
-    if (age <= retention / 2 || record.phase != ClaimPhase::kTaken || !record.lease ||
+    if ((age <= retention / 2 && !is_below_cutoff) || record.phase != ClaimPhase::kTaken || !record.lease ||
         *record.lease + kClaimRetentionMargin > retention)
       continue;
     const Duration remaining_lease = get_remaining_lease(record, time);
-    if (remaining_lease > 0ns && (is_clock_stopped || remaining_lease > retention - age)) records.push_back(record);
+    if (remaining_lease > 0ns && (is_below_cutoff || is_clock_stopped || remaining_lease > retention - age))
+      records.push_back(record);
   }
   return records;
 }

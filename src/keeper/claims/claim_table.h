@@ -66,8 +66,10 @@ class ClaimTable {
   // Returns whether a lease would elapse on the lease clock if the unconfirmed time were added.
   bool has_unconfirmed_expiry(ClaimTime time) const;
   // Returns the claims that a story with `retention` would end during their lease, once half of it has passed. While
-  // the lease clock is stopped, that may be any claim with a running lease.
-  std::vector<ClaimRecord> list_endangered_leases(Duration retention, ClaimTime time, bool is_clock_stopped) const;
+  // the lease clock is stopped, that may be any claim with a running lease. `cutoff` can be that of an earlier, shorter
+  // retention, so a running lease that it would end is returned at any age.
+  std::vector<ClaimRecord> list_endangered_leases(Duration retention, Timestamp cutoff, ClaimTime time,
+                                                  bool is_clock_stopped) const;
   // Sets `claims`, `has_more` and `pending_claim_ids`.
   ListClaimsReply list_claims(const ListClaimsRequest& request, ClaimTime time) const;
 
