@@ -31,7 +31,7 @@ changes, and 48 the archive's marker, which is read before and after each listin
 
 ## With 60 stories
 
-After those fixes, every check met its limit with 60 stories, for a month and for a year; the sizing page has the figures. Only the backups of a year were measured with six stories instead. The requests for an evicted index were first held to the limit of 50%
+After those fixes, every check met its limit with 60 stories, for a month and for a year; the sizing page has the figures. The requests for an evicted index were first held to the limit of 50%
 too, and exceeded it: 184 and 398. They include the start of the download, which reads the whole index, so that figure no longer has a limit.
 
 The scripts of the first stress test counted requests for `segments/`, and would have passed with any number for `packs/`. With their counters changed:
