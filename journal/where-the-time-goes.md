@@ -65,6 +65,39 @@ its own code, for 5,500 messages a second, of which 3,900 are acknowledgements a
 - **A ramp to 2.4 million events/s** over 42 s, with the same writers, reached that rate with a p50 of 60 ms and a p99 of 451 ms, or 174 to 221 ms in the last seconds sampled. Keepers' machines used 1.2 cores.
   At about 1.5 million, 2,249 appends failed and a story froze for 8.4 s. In those seconds one client host lost 1.78 of its two cores, which is the probable cause.
 
+## After the first fixes
+
+The table led to changes in [the balancer and the tick](steady-path-limits.md), [the failure detector](fast-failover.md) and [the placement of merged files](merged-file-placement.md), and in 260e31f0 also
+to trims that wait for an id index and to [a paced catch-up](catch-up-pacing.md). These runs had 256 other machines, which lost 0.3 cores each to their hosts. They are in the order of time.
+
+| Run | Steady p50; p99 | Without the hot story | Hot story; its shards | Leaders' append p99: half; 90%; last | Stolen cores: mean; the slowest tenth of the leaders | New epochs without a fault, in 65 s |
+|---|---|---|---|---|---|---|
+| bde4a1f9 | 88; 532 | 47; 250 | 119; 1,098; 14 | 96; 271; 985 | 0.31; 0.53 | 48 |
+| The skeleton, twice | 29; 473 and 32; 700 | 28; 221 and 28; 186 | 322; 693 and 352; 833; 81 | | 0.34 | |
+| 0.4.0, without zones | 80; 1,327 | 44; **156** | 137; 1,556; 17 | 84; 200; 285 | 0.29; 0.19 | **12** |
+| 260e31f0 | 99; 2,621 | 54; 260 | 162; 2,818; 13 | 94; 272; 829 | 0.36; 0.69 | 38 |
+
+The first run is not verified, because a mistake in the commands stopped its servers before the readers had finished. A further run of 0.4.0 did not start for the same reason. The other two verified every event.
+A keeper's machine spent its time as in the first table: 0.17 cores computing, 0.14 in system calls, and 0.65 in the tunnel and the rest of the kernel.
+
+**The fixes did not remove the regression.** Stories other than the hot one are within 1.1 to 1.4 times the skeleton's p99, but 0.4.0 is below it, because it avoids slow machines better: its slowest leaders are
+the busiest ones, and ours are still those that lose the most CPU time. The hot story's p99 is that of its slowest reader in all three runs: the median client
+host got its acknowledgements within 150 to 233 ms at p99, while the last host's p99 time-to-final was 1.6 to 3.1 s.
+
+The count of epochs includes planned moves of leaders. An epoch that leaves out a keeper marks a false failover or a dropped follower: bde4a1f9 had 9 of those, 0.4.0 had 5, and the 54 keepers of
+260e31f0 whose logs survived had 6. So those remain about twice as frequent, and the other epochs about five times.
+
+| Fault | 0.4.0 | 260e31f0 |
+|---|---|---|
+| A leader of the hot story pauses for 6 s | 20,999 failed appends; longest freeze 815 ms | None failed; 862 ms |
+| Three keepers, three mergers and three coordinators restart, 4 s apart | Not run | None failed; 630 ms |
+| A zone loses power, after 130 s at the peak | No zones | **1,197 failed appends**; 1,982 ms. The acknowledgements' p99 was still 5.8 s ten seconds later |
+
+No merger's disk filled in those 140 s. The zone's loss left 54 keepers whose machines were already near their limit of about 1.3 cores, so this size has no reserve for it on such hosts.
+
+**What stands in the way:** the machines' tunnel and hosts allow no p99 of 50 ms, as the skeleton shows. Within that, the order of work is the leaders on slow machines, the false failovers,
+and the hot story's readers, each of which decodes 200,000 events/s from 13 shards on two shared cores.
+
 ## False failovers on 12 keepers
 
 15% of the full load, on 42 two-core machines. A mistake in the commands stopped the servers before the readers had finished, so only the first run is verified, and a second run of df9060f8 did not start.

@@ -60,7 +60,7 @@ void VersionTracker::report_versions(const GetVersionsRequest& request, const Re
 #ifdef STORYLOG_NEXT_RELEASE
     if (responder.get_permitted_version() > kBaseClusterVersion) reply.next_release_field = true;
 #endif
-    responder.send_reply(std::move(reply));
+    responder.send_reply(reply);
   };
   if (request.cluster_version <= cluster_.version || store_ == nullptr) return send_reply();
   // The guard of this read adopts the new record.
