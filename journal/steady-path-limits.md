@@ -26,15 +26,26 @@ every 100 ms, and the step in which each slow append had spent most of its time.
 | Load reports, handoffs and registrations are read ahead of appends | Hot story: end of its split, s after the ramp's start; p99 of the first two seconds | 0.86, 1.01; 128 and 70, 159 and 241 | 0.74-0.78 in four runs; 99-126 and 65-67 |
 | A request counts as 1.5 events instead of 4 | 50,000/s | 17-18, with one keeper at level 3 | 9, with all at level 1 |
 | Writers of a saturated event loop do not send together | 300,000/s on tmpfs, with the busiest story whole | 50-56 in another run, and 75 in the same, where the host withheld CPU time | 36 |
-| A much slower keeper replaces a slow one | Not measured | | |
 
 - **The first version of the quick rise made 50,000/s twice as slow.** It took a step for a ramp, and the keeper never returned from level 3, because the selector
   predicted 1.9 times the utilization for level 2. Five kinds of forced change had factors of 1.08 to 1.56, which a request of 1.5 events explains within 0.06. The earlier fit compared
   different loads. A rise must now last two intervals.
 - **The balancer decides 30 ms after it polls.** A saturated keeper takes about that long to read each of 1,000 connections once, so its report probably missed the round.
   Each step of the handoff then waited as long again.
-- **The limit on slow keepers was first come, first served.** [At full size](where-the-time-goes.md), all ten marks went within 7 s of the start to keepers that lost 0.26 cores, and
-  last two minutes. Keepers that later lost 0.6-0.8 cores kept leading. In the run below, the eight slowest leaders of each 10 s committed 1.3 to 6 times as slowly as the median one, and about half of them stayed for the next 10 s.
+
+## Slow machines still lead
+
+**The limit on slow keepers is first come, first served.** [At full size](where-the-time-goes.md), all ten marks went within 7 s of the start to keepers that lost 0.26 cores, and they
+last two minutes. Keepers that later lost 0.6-0.8 cores kept leading. In the run below, the eight slowest leaders of each 10 s committed 1.3 to 6 times as slowly as the median one, and about half of them stayed for the next 10 s.
+
+Commit 7c9bac34 let a keeper with 1.4 times the threshold replace a marked one that was less than half as slow. **It was reverted** after two more runs at full size, on noisier machines:
+
+- It replaced 12 and 10 marks, but the slowest tenth of the leaders still lost 0.53 and 0.69 cores. The threshold is 2.5 times the median, so a replacement needed about 0.7-0.8 cores there.
+  The p99 of one-shard stories was 250 and 260 ms, against 156 with 0.4.0.
+- In 65 s without a fault, 18 and 10 replicas moved, against none with 0.4.0. By the planner's code, a keeper whose mark ends leads nothing, so it gets a partition from one that leads two, by a copy
+  if it has no replica of it. Followers are then balanced again. Each copy adds epochs and load at the peak.
+
+The next attempt should return a keeper's own partition to it, and copy none while the cluster is busy. It should also give no marks before there is load. Only separate machines can evaluate that.
 
 ## Should writers send together?
 

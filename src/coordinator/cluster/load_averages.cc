@@ -1,7 +1,6 @@
 #include "coordinator/cluster/load_averages.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "core/logging.h"
 
@@ -21,8 +20,6 @@ constexpr double kSlowMedianFactor = 2.5;
 constexpr double kSlowStolenShare = 0.125;
 constexpr double kSlowLatencySeconds = 0.025;
 constexpr size_t kKeepersPerSlowKeeper = 8;  // The others must carry their load.
-// At that limit, a keeper with this multiple of a threshold replaces a slow one that has less than half of its own.
-constexpr double kMinReplacingSlowness = 1.4;
 // A keeper without load looks faster than it is, so it stays slow until its averages have been below this share of the
 // limits for this long.
 constexpr double kSlowEndShare = 0.5;
@@ -100,33 +97,14 @@ void add_backlogs(const std::vector<NodeView*>& keepers, Duration interval) {
   }
 }
 
-double compute_slow_threshold(std::vector<NodeView*> keepers, double LoadAverages::*average, double min_threshold) {
-  std::ranges::sort(keepers, std::greater(), [&](const NodeView* keeper) { return keeper->averages.*average; });
-  return std::max(min_threshold, kSlowMedianFactor * keepers[keepers.size() / 2]->averages.*average);
-}
-
-void mark_slow_keepers(std::vector<NodeView*> keepers) {
-  const double stolen_threshold = compute_slow_threshold(keepers, &LoadAverages::normal_stolen_share, kSlowStolenShare);
-  const double latency_threshold =
-      compute_slow_threshold(keepers, &LoadAverages::normal_latency_seconds, kSlowLatencySeconds);
-  const auto compute_slowness = [&](const NodeView* keeper) {
-    return std::max(keeper->averages.normal_stolen_share / stolen_threshold,
-                    keeper->averages.normal_latency_seconds / latency_threshold);
-  };
-  std::ranges::stable_sort(keepers, std::greater(), compute_slowness);
+void mark_slow_keepers(std::vector<NodeView*> keepers, double LoadAverages::*average, double threshold) {
+  std::ranges::stable_sort(keepers, std::greater(), [&](const NodeView* keeper) { return keeper->averages.*average; });
+  threshold = std::max(threshold, kSlowMedianFactor * keepers[keepers.size() / 2]->averages.*average);
   size_t slow_count = std::ranges::count_if(keepers, &NodeView::is_slow);
   for (NodeView* keeper : keepers) {
-    const double slowness = compute_slowness(keeper);
-    if (slowness <= (keeper->is_slow() ? kSlowEndShare : 1)) continue;
+    if (keeper->averages.*average <= threshold * (keeper->is_slow() ? kSlowEndShare : 1)) continue;
     if (!keeper->is_slow()) {
-      if (slow_count < keepers.size() / kKeepersPerSlowKeeper) {
-        ++slow_count;
-      } else {
-        const auto fastest = std::find_if(keepers.rbegin(), keepers.rend(), std::mem_fn(&NodeView::is_slow));
-        if (fastest == keepers.rend() || slowness < std::max(kMinReplacingSlowness, 2 * compute_slowness(*fastest)))
-          continue;
-        (*fastest)->remaining_slow_time = 0s;
-      }
+      if (++slow_count > keepers.size() / kKeepersPerSlowKeeper) continue;
       STORYLOG_LOG(kInfo, "keeper={} is slow: stolen_share={:.2f} latency_seconds={:.3f}", keeper->status.node.name,
                    keeper->averages.normal_stolen_share, keeper->averages.normal_latency_seconds);
     }
@@ -180,7 +158,8 @@ void update_load_averages(ClusterView& view, Duration interval) {
   }
   for (NodeView* keeper : keepers) add_report(*keeper, work_rates[keeper->status.node.name], mean, interval);
   add_backlogs(keepers, interval);
-  mark_slow_keepers(std::move(keepers));
+  mark_slow_keepers(keepers, &LoadAverages::normal_stolen_share, kSlowStolenShare);
+  mark_slow_keepers(keepers, &LoadAverages::normal_latency_seconds, kSlowLatencySeconds);
 }
 
 }  // namespace storylog

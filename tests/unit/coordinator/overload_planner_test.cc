@@ -304,20 +304,6 @@ TEST_F(OverloadPlannerTest, KeeperIsNotSlowBecauseOfOneStallOrItsOwnLoad) {
   EXPECT_THAT(plan_changes(), IsEmpty());
 }
 
-TEST_F(OverloadPlannerTest, OnlyAMuchSlowerKeeperReplacesASlowOneAtTheLimit) {
-  for (int index = 0; index < 12; ++index) get_keeper(index).load.stolen_share = 0.14;
-  repeat_reports(20s);
-  get_keeper(5).load.stolen_share = 0.07;
-  get_keeper(20).load.stolen_share = 0.17;
-  repeat_reports(20s);
-  EXPECT_TRUE(get_keeper(5).is_slow());
-  EXPECT_FALSE(get_keeper(20).is_slow());
-  get_keeper(21).load.stolen_share = 0.35;
-  repeat_reports(5s);
-  EXPECT_TRUE(get_keeper(21).is_slow());
-  for (int index = 0; index < 12; ++index) EXPECT_EQ(get_keeper(index).is_slow(), index != 5) << "index=" << index;
-}
-
 TEST_F(OverloadPlannerTest, NoKeeperIsSlowIfAllLoseTime) {
   for (auto& [name, node] : get_view().nodes) node.load.stolen_share = 0.2;
   repeat_reports(20s);
