@@ -58,6 +58,18 @@ Caching tables on the mergers would also serve the command line, but slices move
 part instead. It cannot know of an expiry or a deletion, so it replays the cached range with an empty selection, which costs one request for each story. A repetition over a chronicle of 1,000 small stories
 therefore took 89 ms, against 117 ms for the first call.
 
+## Against the goals
+
+The [figures](../docs/performance.md#summaries) are from `bench/run summaries`, with `--live-seconds 4`, `--events 60000`, `--tier archive`, `--payloads small`, and
+`--events 300000000 --payloads small --tier archive`.
+
+| Goal | Result |
+|---|---|
+| 0.3 s for 3 million events | At the goal for a scan of 1 KB events, with medians of 0.23-0.37 s, and met with statistics or small events. 2.2 CPU-seconds on 24 threads would take 0.09 s; the remainder was not traced |
+| 1 s for 300 million | Not shown. The only figure is 1.8 s directly after the last append, with the keepers' last 5 s. The run reached its time limit before the others |
+| 20 ms for a repetition | Met, with 2-8 ms, except on the command line, which has no session to keep |
+| No effect on the live p99 | Missed on one shared machine: 6.6-7.0 ms rose to 12-13 ms in three alternating pairs. The nice value cannot protect a core's sibling thread or the memory bus, which is the suspected cause. Separate machines were not measured |
+
 ## Wrong guesses
 
 - The planner looked up a manifest's children with `find_extents_from`, which returns nothing unless they contain the position. Every manifest after the first that had to be descended was silently skipped, under a complete verdict.
