@@ -169,3 +169,5 @@ Someone other than its author read each of the first three changes.
 | The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Not reviewed, and looser. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |
 | `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
 | The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Not reviewed. Each seed now draws other faults |
+| `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Not reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
+| `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Not reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |

@@ -1,5 +1,7 @@
 #include "merger/maintenance/archive_collector.h"
 
+#include <charconv>
+
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
@@ -24,6 +26,22 @@ Callback<std::vector<ArchiveObject>> visit_objects(Runtime& runtime,
         runtime, objects->size(), 1,
         [visit, objects](size_t index, const Task& on_visited) { visit((*objects)[index], on_visited); }, on_done);
   };
+}
+
+// Blocks. Adds the original object, with a size of 0, of each file that has a summary but is not in `objects`.
+Result<std::vector<ArchiveObject>> add_missing_objects(ObjectStore& store, Result<std::vector<ArchiveObject>> objects) {
+  if (!objects) return objects;
+  const Result<std::vector<ObjectInfo>> summaries = store.list_tree("summaries/");
+  if (!summaries) return summaries.error();
+  std::set<SegmentFileId> files;
+  for (const ArchiveObject& object : *objects) files.insert(object.file);
+  for (const ObjectInfo& summary : *summaries) {
+    const std::string_view name = std::string_view(summary.key).substr(summary.key.rfind('/') + 1);
+    SegmentFileId file;
+    std::from_chars(name.data(), name.data() + name.size(), file.value, 16);
+    if (summary.key == make_summary_key(file) && !files.contains(file)) objects->push_back({file, make_archive_key(file), 0});
+  }
+  return objects;
 }
 
 }  // namespace
@@ -52,9 +70,9 @@ void ArchiveCollector::schedule_pass() {
 }
 
 void ArchiveCollector::collect_tree() {
-  constexpr uint64_t kPassesPerRedirectSearch = 64;
-  const auto list_tree = [is_due = tree_pass_count_++ % kPassesPerRedirectSearch == 0](ObjectStore& store) {
-    return list_archive_tree(store, is_due);
+  constexpr uint64_t kPassesPerFullSearch = 64;
+  const auto list_tree = [is_due = tree_pass_count_++ % kPassesPerFullSearch == 0](ObjectStore& store) {
+    return is_due ? add_missing_objects(store, list_archive_tree(store, true)) : list_archive_tree(store, false);
   };
   tiers_.archive.run_maintenance_job<Objects>(list_tree, [this](Result<Objects> objects) {
     if (!objects) return schedule_pass();
@@ -86,6 +104,7 @@ void ArchiveCollector::collect_file(const ArchiveObject& listed, const Task& on_
 void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& on_done) {
   if (obsolete_keys_.contains(object.key)) return on_done();
   const auto on_read = [=, this](const Result<SegmentFileTable>& table) {
+    if (!table && table.error().code == ErrorCode::kDataLoss) return collect_damaged_object(object, on_done);
     if (!table || table->entries.empty()) return pause_pass(on_done);
     const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
       if (is_obsolete && !*is_obsolete) requester_.request_packs(table->entries);
@@ -98,6 +117,25 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
   };
   tiers_.archive.run_maintenance_job<SegmentFileTable>(
       [object](ObjectStore& store) { return read_object_table(store, object); }, on_read);
+}
+
+// A power loss of the archive can truncate or drop an upload that was never published, and that no scrub finds.
+// Without a readable summary, nothing proves `object` obsolete, and its segments may be live and readable.
+void ArchiveCollector::collect_damaged_object(const ArchiveObject& object, const Task& on_done) {
+  const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
+    if (is_obsolete && *is_obsolete) schedule_deletion(object);
+    pause_pass(on_done);
+  };
+  const auto on_read = [=, this](const Result<FileSummary>& summary) {
+    if (!summary && summary.error().code == ErrorCode::kDataLoss && object.size_bytes == 0)
+      tiers_.archive.delete_derived_object(make_summary_key(object.file));
+    if (!summary || summary->entries.empty()) return pause_pass(on_done);
+    apply_expiry(tiers_, summary->entries, [this, entries = summary->entries, on_checked](const Retentions& /*retentions*/) {
+      check_obsolete(tiers_, entries, on_checked);
+    });
+  };
+  tiers_.archive.run_maintenance_job<FileSummary>(
+      [file = object.file](ObjectStore& store) { return read_file_summary(store, file); }, on_read);
 }
 
 void ArchiveCollector::collect_lost_file(SegmentFileId file) {

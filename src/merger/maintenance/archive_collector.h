@@ -11,7 +11,7 @@ namespace storylog {
 
 // Walks this merger's share of the shared objects in segments/ at a limited rate. It asks the owners to pack their live
 // entries, and deletes each object whose entries are all obsolete: packed, expired, of a deleted story, or left behind
-// by a merger that crashed or lost a race.
+// by a merger that crashed or lost a race. The summary lists the entries of an object that is damaged or missing.
 //
 // Invariant: it removes an entry only on evidence that is final: expiry, or a catalog record that was read after the
 // object was listed and has another file for the range. A segment that may still be published is kept.
@@ -31,6 +31,7 @@ class ArchiveCollector {
   void collect_directory(size_t directory_index, const Task& on_done);
   void collect_file(const ArchiveObject& listed, const Task& on_done);
   void collect_object(const ArchiveObject& object, const Task& on_done);
+  void collect_damaged_object(const ArchiveObject& object, const Task& on_done);
   void schedule_deletion(const ArchiveObject& object);
   void keep_object(const ArchiveObject& object, const Task& on_done);
   void pause_pass(const Task& on_done);

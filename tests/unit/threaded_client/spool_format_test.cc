@@ -88,7 +88,7 @@ TEST(SpoolFormatTest, DoesNotTakeANewerHeaderForADamagedOne) {
   constexpr size_t kVersionOffset = 7;
   ++bytes[kVersionOffset];
   ++bytes[kVersionOffset + 1];
-  EXPECT_EQ(decode_spool_header(bytes).error().code, ErrorCode::kInvalidArgument);
+  EXPECT_EQ(decode_spool_header(bytes).error().code, ErrorCode::kIncompatibleVersion);
 }
 
 }  // namespace

@@ -7,8 +7,17 @@
 namespace storylog::simulation {
 namespace {
 
-class LostSuccessor : public TierCluster {
- protected:
+// One attempt of the test, with its own simulator.
+class LostSuccessorCluster : public TierCluster {
+ public:
+  // Splits the story twice. Returns false if the loss would include all keepers of the first shard, as it does if the
+  // random placement puts a successor into that shard's partition. The placement depends on `attempt`.
+  bool split_story(int attempt);
+  void expect_recovery_from_loss();
+
+ private:
+  void TestBody() override {}
+
   template <typename Record>
   Record read_record(const std::string& key) {
     return *deserialize_versioned<Record>(simulator_.get_metadata().get_key(key).value().value);
@@ -28,25 +37,31 @@ class LostSuccessor : public TierCluster {
     for (const EpochMember& member : partition.epochs.back().members) names.insert(member.node.name);
     return names;
   }
+
+  std::set<std::string> lost_keepers_;
 };
 
-TEST_F(LostSuccessor, MergersPublishTheSurvivingEventsAndTheLostRange) {
-  scenario_.keeper_count = 30;  // So that the random placement spares a keeper of the first shard.
+bool LostSuccessorCluster::split_story(int attempt) {
+  for (int index = 0; index < attempt; ++index) std::ignore = simulator_.get_random().draw_bool();
+  scenario_.keeper_count = 30;
   options_.merge_after = 20s;
   // The events lie above the handoff time, so no publication below that time trims the first shard.
   start_cluster({.acceptance_window = 1s});
   append_events();
   const ShardDescriptor lost_shard = reshard_story(2).back();
-  std::set<std::string> lost_keepers = list_keepers(lost_shard);
+  lost_keepers_ = list_keepers(lost_shard);
   for (const ShardDescriptor& shard : reshard_story(4)) {
-    ASSERT_NE(shard.id, lost_shard.id);
-    if (lost_shard.hash_range.contains(shard.hash_range.first)) lost_keepers.merge(list_keepers(shard));
+    EXPECT_NE(shard.id, lost_shard.id);
+    if (lost_shard.hash_range.contains(shard.hash_range.first)) lost_keepers_.merge(list_keepers(shard));
   }
-  ASSERT_FALSE(std::ranges::includes(lost_keepers, list_keepers(layout_.shards.front())));
+  return !std::ranges::includes(lost_keepers_, list_keepers(layout_.shards.front()));
+}
+
+void LostSuccessorCluster::expect_recovery_from_loss() {
   ASSERT_EQ(get_catalog_record().merged_through, Timestamp());
 
   const Timestamp loss_time = session_->estimate_cluster_time();
-  for (const std::string& name : lost_keepers) {
+  for (const std::string& name : lost_keepers_) {
     SimulatedMachine& machine = cluster_->get_host(name).machine;
     machine.cut_power();
     machine.get_disk().wipe();
@@ -66,6 +81,15 @@ TEST_F(LostSuccessor, MergersPublishTheSurvivingEventsAndTheLostRange) {
     has_verdict = batch->verdict.has_value();
   }
   EXPECT_EQ(records, expected_records_);
+}
+
+TEST(LostSuccessor, MergersPublishTheSurvivingEventsAndTheLostRange) {
+  constexpr int kMaxAttemptCount = 10;
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    LostSuccessorCluster cluster;
+    if (cluster.split_story(attempt)) return cluster.expect_recovery_from_loss();
+  }
+  FAIL() << "no placement spares a keeper of the first shard, attempt_count=" << kMaxAttemptCount;
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // The shared objects, manifests and upload copies of earlier releases become packs.
+#include <gtest/gtest-spi.h>
+
 #include "archive_reader/archive_replay.h"
 #include "client/admin_operations.h"
 #include "core/coverage.h"
@@ -132,6 +134,15 @@ class PackMigration : public ArchiveCluster {
     });
   }
 
+  // Stores a second object with the first segment's range, like a merger that crashed before it could publish it.
+  Extent store_unpublished_object() {
+    SegmentFileDraft draft{.table = {.stories = {layout_.story}}};
+    draft.add_segment(contents_.front());
+    const Extent extent = store_shared_object(std::move(draft));
+    store_.write_back();
+    return extent;
+  }
+
   void expect_complete_migration() {
     EXPECT_TRUE(simulator_.run_until([&] { return count_old_objects() == 0; }, 5min));
     EXPECT_TRUE(std::ranges::all_of(get_catalog_record().extents, &Extent::is_pack));
@@ -191,6 +202,39 @@ TEST_F(PackMigration, ContinuesAfterCrashesAndPowerLossesAtRandomTimes) {
   }
   wait_until_archived();
   expect_complete_migration();
+}
+
+TEST_F(PackMigration, CollectsUnpublishedObjectsThatAreTruncatedOrMissing) {
+  objects_.at(make_archive_key(store_unpublished_object())).resize(3);
+  ASSERT_EQ(objects_.erase(make_archive_key(store_unpublished_object())), 1);
+  const Extent extent = store_unpublished_object();
+  ASSERT_EQ(objects_.erase(make_archive_key(extent)), 1);
+  objects_.at(make_summary_key(extent)).pop_back();
+  start_mergers();
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, KeepsALiveObjectWhoseTableIsDamaged) {
+  const std::string key = make_archive_key(segments_.back());
+  objects_.at(key).pop_back();
+  options_.archive_after = 1h;
+  options_.migration_bytes_per_second = 1;
+  start_mergers();
+  simulator_.run_for(20s);
+  ASSERT_FALSE(get_catalog_record().extents.back().is_pack());
+  EXPECT_TRUE(objects_.contains(key));
+  expect_all_events(Tier::kArchive);
+}
+
+// See journal/bugs/damaged-upload-stays.md.
+TEST_F(PackMigration, CollectsATruncatedUnpublishedObjectWithoutASummary) {
+  const Extent extent = store_unpublished_object();
+  objects_.at(make_archive_key(extent)).resize(3);
+  ASSERT_EQ(objects_.erase(make_summary_key(extent)), 1);
+  start_mergers();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_old_objects() <= 1; }, 5min));
+  simulator_.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_old_objects(), 0), "count_old_objects");
 }
 
 TEST_F(PackMigration, TheArchiveAloneIsReadableWheneverTheMigrationIsInterrupted) {

@@ -1,0 +1,22 @@
+# A damaged, unpublished shared object was never deleted
+
+**Found by** `PackMigration.ContinuesAfterCrashesAndPowerLossesAtRandomTimes` on 92287e4c. Later commits drew other faults, and the test passed again without a fix. On 260e31f0, 3 of 60 seeds failed.
+
+**Symptom.** While two mergers are not available, a builder uploads its file to `segments/`. A power loss of the archive truncated or dropped such an object within its grace period.
+The range was merged again, so no event was lost, but the remains stayed in the archive.
+
+**Cause.** The collector skipped an object with an unreadable table, and never listed `summaries/`. The scrubber finds only published objects.
+
+**Fix.** The collector takes the entries of such an object from its summary, and applies the usual proof. In one pass of 64 it also lists the summaries, if the archive is small enough for one listing.
+It deletes a damaged summary whose object is missing.
+
+**Open.** If both the table and the summary are unreadable, nothing names the object's stories, and it stays. One of the three seeds still fails for that reason, so a change that shifts the random draws can make
+the test fail again. Such an object can be live and readable, because reads do not need the table and the first releases wrote no summaries.
+
+| Option | Why not |
+|---|---|
+| The uploader deletes an upload that fails its verification | The power loss can end the uploader too |
+| Delete it after some time | That can delete live events |
+| Delete it if no catalog record names it | It reads the records of all stories, and an absence is weaker evidence than the collector accepts elsewhere, for example during a recovery. It would free only the uploads of one grace period per power loss |
+
+**Tests.** `PackMigration.CollectsUnpublishedObjectsThatAreTruncatedOrMissing` and `KeepsALiveObjectWhoseTableIsDamaged`. `CollectsATruncatedUnpublishedObjectWithoutASummary` is expected to fail.
