@@ -10,7 +10,7 @@ The range was merged again, so no event was lost, but the remains stayed in the 
 **Fix.** The collector takes the entries of such an object from its summary, and applies the usual proof. In one pass of 64 it also lists the summaries, if the archive is small enough for one listing.
 It deletes a damaged summary whose object is missing.
 
-**Open.** If both the table and the summary are unreadable, nothing names the object's stories, and it stays. One of the three seeds still fails for that reason, so a change that shifts the random draws can make
+**Open.** If both the table and the summary are unreadable, nothing names the object's stories, and it stays. That was the case on 92287e4c, and in one of the three seeds, so a change that shifts the random draws can make
 the test fail again. Such an object can be live and readable, because reads do not need the table and the first releases wrote no summaries.
 
 | Option | Why not |

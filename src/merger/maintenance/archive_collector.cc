@@ -39,7 +39,8 @@ Result<std::vector<ArchiveObject>> add_missing_objects(ObjectStore& store, Resul
     const std::string_view name = std::string_view(summary.key).substr(summary.key.rfind('/') + 1);
     SegmentFileId file;
     std::from_chars(name.data(), name.data() + name.size(), file.value, 16);
-    if (summary.key == make_summary_key(file) && !files.contains(file)) objects->push_back({file, make_archive_key(file), 0});
+    if (summary.key == make_summary_key(file) && !files.contains(file))
+      objects->push_back({file, make_archive_key(file), 0});
   }
   return objects;
 }
@@ -130,9 +131,10 @@ void ArchiveCollector::collect_damaged_object(const ArchiveObject& object, const
     if (!summary && summary.error().code == ErrorCode::kDataLoss && object.size_bytes == 0)
       tiers_.archive.delete_derived_object(make_summary_key(object.file));
     if (!summary || summary->entries.empty()) return pause_pass(on_done);
-    apply_expiry(tiers_, summary->entries, [this, entries = summary->entries, on_checked](const Retentions& /*retentions*/) {
-      check_obsolete(tiers_, entries, on_checked);
-    });
+    apply_expiry(tiers_, summary->entries,
+                 [this, entries = summary->entries, on_checked](const Retentions& /*retentions*/) {
+                   check_obsolete(tiers_, entries, on_checked);
+                 });
   };
   tiers_.archive.run_maintenance_job<FileSummary>(
       [file = object.file](ObjectStore& store) { return read_file_summary(store, file); }, on_read);
