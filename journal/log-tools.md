@@ -41,6 +41,10 @@ A body over 256 KiB is converted and split on a worker thread. Payloads are made
 resource, and so they can be far larger than the body. Sixteen concurrent exports of 50 MB each took the coordinator to 637 MB. Three got
 one 503, and each story had exactly its 50,001 events.
 
+That expansion had no limit at first. A gzip body of 1,335 bytes, with a resource of 1 MB and 100,000 empty records without a story, took 5.3 s to be refused, and
+delayed other requests by 0.3 s. With a story, it would have appended 100 GB. Checking the story before the copy would only have covered the first case, so a request is now
+refused above 1 GiB of records with their resources and scopes. A rejected record also counts with those towards a step.
+
 ## Plain lines
 
 | Question | Choice | Reason |

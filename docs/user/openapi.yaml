@@ -333,7 +333,7 @@ paths:
         - $ref: "#/components/parameters/default_story"
         - $ref: "#/components/parameters/export_timeout"
       requestBody:
-        description: An ExportLogsServiceRequest of up to 64 MiB and a million records.
+        description: An ExportLogsServiceRequest of up to 64 MiB and a million records, and 1 GiB with the resource and scope of each.
         content: &otlp_content
           application/x-protobuf: {}
           application/json: {schema: {type: object}}

@@ -128,7 +128,7 @@ class ExportHandler final : public RequestHandler {
     const size_t index = next_index_++;
     const Result<otlp::DecodedRecord> record = decoder_->decode_record(index);
     const size_t size_bytes =
-        kRecordOverheadBytes + (record ? record->event.payload.size() : request_.records[index].log_record.size());
+        kRecordOverheadBytes + (record ? record->event.payload.size() : request_.records[index].get_expanded_bytes());
     const Result<StoryWriter*> writer = record ? get_writer(record->story_path) : record.error();
     if (!writer) {
       outcome_.add_failures(writer.error());

@@ -36,6 +36,13 @@ Result<LogExport> split_log_export(std::string body, Encoding encoding) {
     return make_error(ErrorCode::kInvalidArgument, "the request has {} log records; the limit is {}", record_count,
                       kMaxRecordCount);
   }
+  uint64_t expanded_bytes = 0;
+  for (const LogExport::Record& record : result.records) expanded_bytes += record.get_expanded_bytes();
+  if (expanded_bytes > kMaxExpandedBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the log records have {} bytes, each with its resource and scope; the limit is {}",
+                      expanded_bytes, kMaxExpandedBytes);
+  }
   return result;
 }
 

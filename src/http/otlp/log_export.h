@@ -16,6 +16,8 @@ namespace storylog::http::otlp {
 // The limits of one request, after decompression.
 constexpr size_t kMaxBodyBytes = 64 * kMiB;
 constexpr size_t kMaxRecordCount = 1'000'000;
+// Each record's payload repeats its resource and its scope, so a small body could otherwise expand to a terabyte.
+constexpr uint64_t kMaxExpandedBytes = 1024 * kMiB;
 
 enum class Encoding { kProtobuf, kJson };
 
@@ -26,6 +28,8 @@ struct LogExport {
     std::string_view resource;
     std::string_view scope;
     std::string_view log_record;
+
+    size_t get_expanded_bytes() const { return resource.size() + scope.size() + log_record.size(); }
   };
 
   Hash128 body_hash;

@@ -222,6 +222,15 @@ def test_bad_request_gets_a_status_message_and_stores_nothing(api):
     api.send_request(make_story_url("otlp-refused"), expected_status=404)
 
 
+@pytest.mark.parametrize("context_name", ["resource", "scope"])
+def test_request_that_expands_beyond_the_limit_is_refused(api, context_name):
+    context = {"attributes": make_attributes({"text": "a" * 2**19})}
+    scope_logs = {"logRecords": [{}] * 2048}
+    resource_logs = {"scopeLogs": [scope_logs]}
+    (resource_logs if context_name == "resource" else scope_logs)[context_name] = context
+    assert f"the limit is {2**30}" in export_json(api, {"resourceLogs": [resource_logs]}, 400)["message"]
+
+
 def test_large_request_keeps_the_order_of_each_story(api, shared_cluster):
     records = [make_record(f"{index:0600}", {"storylog.story": f"otlp-large/{index % 3}"}) for index in range(30_000)]
     body = gzip.compress(json.dumps(make_request("", records)).encode(), 1)
