@@ -17,7 +17,10 @@ constexpr Duration kMaxArchivedRetryDelay = 1h;
 std::vector<PackPlan> StoryPacks::plan_packs(const CatalogRecord& record, const PackRules& rules,
                                              MonotonicTime now) const {
   std::map<Timestamp, Timestamp> starts_by_end;
-  for (const auto& [id, pack] : packs_) starts_by_end[pack.plan.sources.back().end] = pack.plan.sources.front().start;
+  for (const auto& [id, pack] : packs_) {
+    // The range of a pack that will be rejected does not wait for the end of its grace period.
+    if (can_publish(record, pack)) starts_by_end[pack.plan.sources.back().end] = pack.plan.sources.front().start;
+  }
   return storylog::plan_packs(record, rules, [&](const Extent& extent) {
     const auto pack = starts_by_end.upper_bound(extent.start);
     return (pack != starts_by_end.end() && pack->second < extent.end) || is_unreadable(extent, now);

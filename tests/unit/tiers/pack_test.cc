@@ -119,6 +119,19 @@ TEST_F(Packs, SurvivesTheLossOfAPackTogetherWithOneHolder) {
   expect_other_pack(pack);
 }
 
+TEST_F(Packs, APackWhoseSourceIsRepairedIsBuiltAgainWithinItsGracePeriod) {
+  const Extent pack = start_and_upload_pack(60s);
+  const SegmentFileId source_file = get_catalog_record().extents.at(0).file;
+  const std::vector<Host*> holders = list_holders();
+  Host& holder = holders.front() == &find_owner() ? *holders.back() : *holders.front();
+  holder.machine.kill_processes();
+  holder.machine.get_disk().wipe();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().extents.at(0).file != source_file; }, 20s));
+  ASSERT_FALSE(get_catalog_record().extents.at(0).is_archived());
+  EXPECT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) >= end_; }, 80s));
+  expect_other_pack(pack);
+}
+
 TEST_F(Packs, NeitherAnOutageNorAStepOfTheWallClockShortensTheGracePeriod) {
   const Extent pack = start_and_upload_pack();
   simulator_.run_for(5s);  // This lead decides the race with the pack that a second owner builds after the outage.
