@@ -159,8 +159,8 @@ Someone other than its author read each of the first three changes.
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Reviewed. It adds a setting |
 | `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
 | `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
-| Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Not reviewed. They add checks |
 | `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Reviewed. The limits on keys and requests are the same. The pause must exceed the 20 s after which a page of a large listing now times out |
+| Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Reviewed. They add checks, each payload is still unique, and the list of tools is still compared exactly |
 | The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
 | `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Reviewed: looser, but only in request counts. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
 | `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Reviewed. Stricter: the abandoned events no longer return |
@@ -169,3 +169,5 @@ Someone other than its author read each of the first three changes.
 | The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Reviewed: looser, but only in request counts. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |
 | `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
 | The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Reviewed. No fault or check is removed. The earlier link faults have five of seven draws |
+| `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
+| `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Not reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
