@@ -95,6 +95,8 @@ The count of epochs includes planned moves of leaders. An epoch that leaves out 
 
 No merger's disk filled in those 140 s. The zone's loss left 54 keepers whose machines were already near their limit of about 1.3 cores, so this size has no reserve for it on such hosts.
 
+One of those fixes, the replacement of slow keepers' marks, probably caused the additional moves of replicas, and was [reverted](steady-path-limits.md#slow-machines-still-lead) after these runs.
+
 **What stands in the way:** the machines' tunnel and hosts allow no p99 of 50 ms, as the skeleton shows. Within that, the order of work is the leaders on slow machines, the false failovers,
 and the hot story's readers, each of which decodes 200,000 events/s from 13 shards on two shared cores.
 

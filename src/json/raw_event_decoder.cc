@@ -46,6 +46,11 @@ Result<NewEvent> RawEventDecoder::decode_event(std::string_view line) {
     std::string_view remaining_text = remove_whitespace(line);
     line = normalized_line_ = normalize_json(remaining_text);
     if (!remaining_text.empty() || !scan_line(line)) return scanned.error();
+    // The replacement could make different ids equal, and an event would then count as another one's retry.
+    if (find_value(kOperationId).value_or("").find("\uFFFD") != std::string_view::npos) {
+      return make_error(ErrorCode::kInvalidArgument, "field {:?} has an unpaired surrogate or U+FFFD",
+                        fields_[kOperationId].path);
+    }
   }
   for (const Field& field : fields_) {
     if (field.is_present && !field.is_scalar)

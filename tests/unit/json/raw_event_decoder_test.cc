@@ -27,6 +27,14 @@ TEST(RawEventDecoderTest, NormalizesNonFiniteNumbersAndUnpairedSurrogates) {
   EXPECT_EQ(decoder.decode_event(R"({"": NaN})")->payload, "{\"\": \"NaN\"\t}");
 }
 
+TEST(RawEventDecoderTest, RefusesAnOperationIdWithAnUnpairedSurrogate) {
+  RawEventDecoder decoder({.operation_id = "id"});
+  const Result<NewEvent> event = decoder.decode_event(R"({"id": "\ud800"})");
+  ASSERT_FALSE(event);
+  EXPECT_THAT(event.error().message, HasSubstr("unpaired surrogate"));
+  EXPECT_EQ(decoder.decode_event(R"({"id": "a", "text": "\ud800"})")->operation_id, "a");
+}
+
 TEST(RawEventDecoderTest, FindsMembersByPathAndForgetsThemAtTheNextLine) {
   RawEventDecoder decoder({.kind = "log.level", .run_id = "job.run.id", .operation_id = "job.step"});
   const std::vector<std::tuple<std::string, std::string, std::string, std::optional<std::string>>> cases = {
