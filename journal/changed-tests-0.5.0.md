@@ -150,7 +150,7 @@ Someone other than its author read each of the first three changes.
 | The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |
-| `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Not reviewed. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
+| `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Reviewed. The assertions are the same. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
 | `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Stricter. The take must win during the outage |
 | `test_cluster_version.py` passes the program to run as an argument | The assertions are the same |
 | `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Not reviewed. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
@@ -170,4 +170,4 @@ Someone other than its author read each of the first three changes.
 | `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
 | The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Reviewed. No fault or check is removed. The earlier link faults have five of seven draws |
 | `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
-| `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Not reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
+| `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
