@@ -25,6 +25,7 @@ every 100 ms, and the step in which each slow append had spent most of its time.
 | An overload raises the level at once | Hot story: when its keeper's writers begin to wait, s after the ramp's start | 1.0-1.1 | 0.4-0.5 |
 | Load reports, handoffs and registrations are read ahead of appends | Hot story: end of its split, s after the ramp's start; p99 of the first two seconds | 0.86, 1.01; 128 and 70, 159 and 241 | 0.74-0.78 in four runs; 99-126 and 65-67 |
 | A request counts as 1.5 events instead of 4 | 50,000/s | 17-18, with one keeper at level 3 | 9, with all at level 1 |
+| A follow keeps a shard's longer page interval for 240 ms instead of 1 s | Hot story's filtered followers in its third second | 68-77 | No gain shown: 80-98 on a noisier machine |
 | Writers of a saturated event loop do not send together | 300,000/s on tmpfs, with the busiest story whole | 50-56 in another run, and 75 in the same, where the host withheld CPU time | 36 |
 
 - **The first version of the quick rise made 50,000/s twice as slow.** It took a step for a ramp, and the keeper never returned from level 3, because the selector
@@ -89,6 +90,23 @@ No change of CPU time was kept:
 | One dictionary for the stories of a chronicle | Not built. That bounds its gain at 6% of a keeper, and stories have their own field names |
 | Fewer acknowledgements, UDP, io_uring | Not built. Earlier prototypes gained 4%, 7-12% and nothing. At 300,000/s, requests and their replies are about three quarters of the TCP segments, and TCP acknowledges whatever goes unanswered |
 
+## Against 0.4.0
+
+e52b9f89 and 78761438 alternated, both with the newer scripts, so neither had a keeper on the disk's core. [Performance](../docs/performance.md#version-050) has the table.
+The host withheld 5-40 s of CPU time in each run of 100 s. The commands are the [earlier ones](tick-by-utilization.md#against-040), and `bench/run_scenarios.py 'bulk --warmup 3s --duration 5s'`.
+
+| Goal | Result |
+|---|---|
+| 50,000/s: half of Valkey's p99 | 0.54, 0.21 and 0.53 of it: narrowly missed in two runs |
+| 150,000/s: 20 ms | Missed: 38, 27, 23 |
+| 300,000/s: 35 ms | Missed: 71, 67, 79, which is 16-36% below 0.4.0 |
+| Hot story: 50 ms, freeze 150 ms | Missed: 73, 71, 79. Its first two seconds had 82-123 against 69-186. **Its longest freeze was longer than 0.4.0's in two runs** |
+| Twice Valkey's efficiency | Missed: 1.4 to 1.5 times at 50,000/s, where 0.4.0 has 2.1 to 2.2 |
+| Batching writers | As fast as 0.4.0. **Servers take 4-19% more CPU time per event,** mostly in the mergers, which was not investigated |
+
+No append timed out in these runs, nor in six others at 300,000/s with the quick rise and a quiet host. Its first three seconds still have a p99 of up to 1.0 s. With 33 s of CPU time withheld, one run had
+62 timeouts.
+
 ## What stands in the way
 
 | Goal | Obstacle | Measurement |
@@ -96,7 +114,7 @@ No change of CPU time was kept:
 | 150,000/s: 20 ms | The busiest story is split, so its events wait for two commits and up to three slots. A commit takes 3.5-4 ms on the shared disk | That story had a p99 of 33, and all others 13-15. Registration was the longest step of about 87% of the appends that took over 15 ms |
 | 300,000/s: 35 ms | The busiest story needs nearly a whole core, so its keeper has the longest tick. If it is split instead, it waits for two commits at that tick | Whole, its p99 is 69-81, and split 89. Other stories have 44-73. Keepers and clients use 22-23 of their 29 cores, and the busiest of each over 0.85 |
 | The same for longer than a few seconds | The disk | In one run, the mean commit of all keepers took 120-150 ms for 6 s |
-| Hot story: 50 ms | Filtered followers are half of the samples. They read from a follower every 20 ms, and every 40 ms until a second after any shard's keeper has left the longest tick | After the split, unfiltered followers have 36-51 in each second, and filtered ones 56-77. The load generator itself is 5 ms late at p99 |
+| Hot story: 50 ms | Filtered followers are half of the samples. They read from a follower every 20 ms, and every 40 ms while any shard's keeper has the longest tick | After the split, unfiltered followers have 36-51 in each second, and filtered ones 56-77. The load generator itself is 5 ms late at p99 |
 | Twice Valkey's efficiency | Two packets and one zstd frame for each request, which holds one or two events | The table above. Sockets, zstd and the WAL are 58% of a keeper's time |
 | Batching writers: twice Valkey's rate | Eight keepers and four mergers write to one disk | Commits take 10 ms before the mergers start, and 30-45 on average over a run, while the processes use 18 of 32 cores |
 
