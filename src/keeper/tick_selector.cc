@@ -66,9 +66,16 @@ void TickSelector::count_commit(Duration latency) {
 }
 
 // An event of a split story waits for two commits and for all shards anyway, and each of its requests costs more.
-Duration TickSelector::get_tick() const { if (int t = get_experiment().entry) return t * 1us; return is_idle_ ? 0ns : get_level().entry_tick; }
+// Without EXPERIMENT_FILE, the variant is (Unix seconds / 3) % 7.
+static std::pair<int, int> get_variant() {
+  static const bool has_file = std::getenv("EXPERIMENT_FILE") != nullptr;
+  if (has_file) return {int{get_experiment().entry}, int{get_experiment().writer}};
+  constexpr std::pair<int, int> kVariants[] = {{0, 0}, {20000, 20000}, {20000, 15000}, {10000, 19999}, {20000, 19999}, {10000, 10000}, {10000, 20000}};
+  return kVariants[std::time(nullptr) / 3 % 7];
+}
+Duration TickSelector::get_tick() const { if (int t = get_variant().first) return t * 1us; return is_idle_ ? 0ns : get_level().entry_tick; }
 Duration TickSelector::get_writer_tick(bool is_story_split) const {
-  if (int t = get_experiment().writer) return t * 1us;
+  if (int t = get_variant().second) return t * 1us;
   constexpr double kMinBatchedWriterRate = 80;  // From here, kShortTick saves almost half of the requests.
   if (is_idle_) return 0ns;
   const bool saves_requests = is_story_split && compute_writer_rate() >= kMinBatchedWriterRate;
