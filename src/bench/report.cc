@@ -32,6 +32,11 @@ void add_reader_figures(json::object& report, const Workload& workload, const Me
   LatencyHistogram time_to_final;
   for (const auto& [story_index, story] : measurements.stories) time_to_final.add_histogram(story.time_to_final);
   add_latency(report, "time_to_final", time_to_final);
+  std::array<LatencyHistogram, 6> groups;
+  for (const auto& [i, story] : measurements.stories) groups[i < 3 ? i : i < 20 ? 3 : i < 200 ? 4 : 5].add_histogram(story.time_to_final);
+  std::string text;
+  for (const auto& group : groups) if (group.sample_count) text += fmt::format("{}/{},", group.get_quantile(0.5) / 1ms, group.get_quantile(0.99) / 1ms);
+  report["groups"] = text;
   if (const auto hot = measurements.stories.find(workload.get_hot_story_index()); hot != measurements.stories.end()) {
     add_latency(report, "hot_time_to_final", hot->second.time_to_final);
   }

@@ -1,4 +1,6 @@
 #include "keeper/tick_selector.h"
+#include "core/experiment.h"
+#include "core/logging.h"
 
 #include <algorithm>
 #include <cmath>
@@ -25,6 +27,7 @@ constexpr Duration kStableDuration = 2s;
 constexpr double kMinRisingWorkFactor = 1.1;
 constexpr double kMaxExtrapolationFactor = 1.5;
 
+double raw_commit = 0;
 constexpr double kWorkPerRequest = 1.5;
 constexpr double kWorkPerEntry = 60;
 constexpr double kWorkPerRegisteredId = 0.25;
@@ -58,13 +61,17 @@ void TickSelector::count_registration(size_t id_count) {
 void TickSelector::count_commit(Duration latency) {
   ++counts_.commits;
   // The limit keeps one stall from deciding the mean.
+  raw_commit += convert_to_seconds(latency);
   counts_.commit_seconds += convert_to_seconds(std::clamp(latency, 0ns, 2 * kMaxFastCommitLatency));
 }
 
 // An event of a split story waits for two commits and for all shards anyway, and each of its requests costs more.
+Duration TickSelector::get_tick() const { if (int t = get_experiment().entry) return t * 1us; if (int t = get_experiment().d; t && level_index_ == 3) return t * 1us; return is_idle_ ? 0ns : get_level().entry_tick; }
 Duration TickSelector::get_writer_tick(bool is_story_split) const {
+  if (int t = get_experiment().writer) return t * 1us;
   constexpr double kMinBatchedWriterRate = 80;  // From here, kShortTick saves almost half of the requests.
   if (is_idle_) return 0ns;
+  if (int t = get_experiment().c; t && level_index_ == 3) return t * 1us;
   const bool saves_requests = is_story_split && compute_writer_rate() >= kMinBatchedWriterRate;
   return std::max(get_level().writer_tick, saves_requests ? kShortTick : 0ns);
 }
@@ -140,6 +147,8 @@ void TickSelector::change_level(size_t level_index) {
 }
 
 void TickSelector::update_tick(Duration interval, double utilization) {
+  STORYLOG_LOG(kInfo, "TRACE {:.3f} {} {:.2f} {:.1f} {} {} {} {} {} {} {}", convert_to_seconds(std::chrono::system_clock::now().time_since_epoch()), level_index_ + 1, utilization, 1000 * std::exchange(raw_commit, 0) / std::max(counts_.commits, 1.0), counts_.requests, counts_.events, slow_counts[0], slow_counts[1], slow_counts[2], slow_counts[3], slow_counts[4]);
+  for (double& count : slow_counts) count = 0;
   update_averages(interval, utilization);
   level_duration_ += interval;
   while (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) change_level(level_index_ + 1);

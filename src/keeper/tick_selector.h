@@ -25,7 +25,7 @@ class TickSelector {
   void update_tick(Duration interval, double utilization);
 
   // Returns the tick of the log entries.
-  Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
+  Duration get_tick() const;
   // Returns the tick to announce to the writers of a story.
   Duration get_writer_tick(bool is_story_split = false) const;
   // Returns the share of the keeper's utilization that would remain at kShortTick, which the balancer compares.

@@ -332,7 +332,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   AppendRequest create_request(const ShardDescriptor& shard, Timestamp deadline) override {
     AppendRequest request{
-        .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = ++request_count_};
+        .partition = shard.partition, .shard = shard.id, .writer = writer_id_, .sequence = request_count_ = std::max<uint64_t>(request_count_ + 1, runtime_.get_wall_time().time_since_epoch() / 1us)};
     request.deadline = deadline;
     if (fence_) fence_->restrict_request(request);
     request.waits_for_reopening = options_.waits_for_reopening;

@@ -1,4 +1,6 @@
 #include "coordinator/balancer/overload_planner.h"
+#include "core/experiment.h"
+#include "core/logging.h"
 
 #include <algorithm>
 #include <cmath>
@@ -246,7 +248,7 @@ void OverloadPlanner::split_large_shards(std::string_view keeper, bool is_load_s
 bool OverloadPlanner::split_shard(const ShardLoad& source, size_t successor_count, double cost) {
   const StoryRecord* record = find_changeable_story(source, kMinShardCost);
   // The load of a registry comes in short bursts.
-  if (record == nullptr || record->is_shard_count_pinned || is_registry_path(record->story.path)) return false;
+  if (get_experiment().b || record == nullptr || record->is_shard_count_pinned || is_registry_path(record->story.path)) return false;
   const std::vector<ShardDescriptor> shards = list_planned_shards(*record);
   // A writer's events go to one shard, so a successor without a writer would stay idle.
   successor_count = std::min<size_t>({successor_count, source.writer_count, get_hash_count(source.shard.hash_range)});

@@ -1,4 +1,6 @@
 #include "keeper/append/appender.h"
+#include "core/experiment.h"
+#include "core/logging.h"
 
 #include "core/coverage.h"
 #include "core/hash.h"
@@ -11,6 +13,7 @@
 namespace storylog::keeper {
 namespace {
 
+uint32_t read_us() { return static_cast<uint32_t>(std::chrono::system_clock::now().time_since_epoch() / 1us); }
 constexpr Duration kSequenceRetention = 2s;
 constexpr Duration kMinHoldDuration = 50us;
 
@@ -167,6 +170,7 @@ void Appender::process_append(AppendCall call) {
       is_behind_held_append ? stream->second.appends.back().append.get_call().request.sequence : get_last_sequence(key);
   if (!require_sequence(call, last_sequence) || !require_rate_quota(call, *shard)) return;
 
+  call.request.backlog_event_count = read_us();
   CheckedAppend append(std::move(call));
   if (auto valid = append.validate_events(*shard); !valid) return append.get_call().responder.send_error(valid.error());
   separate_late_events(append.get_call(), shard->record);
@@ -366,9 +370,13 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
   decision.reply.commit_latency = append.get_registration_latency();
   decision.reply.max_event_count = get_max_event_count(shard);
   decision.reply.tick = partition_.keeper.tick_selector.get_writer_tick(shard.record.shard.hash_range != HashRange());
-  auto send_reply = [&node = partition_.keeper.node, responder = call.responder,
+  auto send_reply = [sent = static_cast<uint32_t>(call.request.sequence), begun = call.request.backlog_event_count, stored = read_us(), count = call.event_count, registration = static_cast<uint32_t>(append.get_registration_latency() / 1us), &node = partition_.keeper.node, responder = call.responder,
                      reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());
+    if (const uint32_t now = read_us(); now - sent > (get_experiment().a ? get_experiment().a : 30) * 1000u) {
+      const uint32_t parts[] = {begun - sent, registration ? 0 : stored - begun, registration ? stored - begun : 0, now - stored};
+      slow_counts[std::ranges::max_element(parts) - parts] += count;
+    }
     const Timestamp decision_time = std::exchange(reply.cluster_time, node.clock.get_time());
     reply.commit_latency += reply.cluster_time - decision_time;
     // The entry's pages leave first, because its many acknowledgements can occupy the network for milliseconds.

@@ -1,4 +1,6 @@
 #include "keeper/read/feed_index.h"
+#include "core/experiment.h"
+#include "core/logging.h"
 
 #include "core/coverage.h"
 
@@ -98,6 +100,7 @@ Duration FeedIndex::compute_page_interval(ShardId shard) const {
   constexpr Duration kOverloadedCloseDelay = kMaxPageInterval;
   const size_t reader_count = shards_.at(shard).subscription_count;
   if (reader_count < kMinPacedReaderCount) return 0ns;
+  if (int t = get_experiment().page) return t * 1us;
   if (reader_count >= kMinSlowlyPacedReaderCount && close_delay_ > kOverloadedCloseDelay) return kMaxPageInterval;
   const Duration interval = std::max(partition_.keeper.tick_selector.get_tick(), kShortTick);
   return reader_count >= kMinSlowlyPacedReaderCount ? 2 * interval : interval;

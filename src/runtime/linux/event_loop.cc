@@ -1,4 +1,6 @@
 #include "runtime/linux/event_loop.h"
+#include "core/experiment.h"
+#include "core/logging.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -86,7 +88,7 @@ void EventLoop::run() {
     delay_poll();
     poll_time_ = wait_for_events();
     const bool has_backlog = undelivered_events_.size() == kMaxEventCount;
-    if (!has_backlog) next_poll_time_ = poll_time_ + count_poll_intervals(undelivered_events_.size()) * poll_interval_;
+    if (!has_backlog) next_poll_time_ = poll_time_ + count_poll_intervals(undelivered_events_.size()) * (get_experiment().poll && priority_descriptor_count_ > 0 && poll_interval_ > 0ns ? get_experiment().poll * 1us : poll_interval_);
     dispatch_events();
     if (has_backlog) dispatch_priority_events();
     run_timers(poll_time_);
