@@ -18,6 +18,21 @@ TEST_F(ChronicleTest, OrdersEqualTimestampsByStoryAndReadsOverlappingSourcesOnce
   EXPECT_THAT(read->final_events, testing::SizeIs(5));
 }
 
+TEST_F(ChronicleTest, LastWithASmallPageNeedsNoRoundTripPerCandidate) {
+  for (int index = 0; index < 20; ++index) model.create_story(fmt::format("c/{}", index));
+  for (int index = 0; index < 20; ++index) append_events(50, fmt::format("c/{}", index));
+  simulator.run_for(1s);
+  const auto measure_replay = [&](uint32_t page_bytes) {
+    const Timestamp start_time = simulator.get_time();
+    const auto read = run_replay({.page_bytes = page_bytes, .last = 50}, {"c"});
+    EXPECT_TRUE(read->verdict.value().complete);
+    EXPECT_THAT(read->final_events, testing::SizeIs(50));
+    return read->marks.back().received_at - start_time;
+  };
+  const Duration large_page_duration = measure_replay(kMiB);
+  EXPECT_LT(measure_replay(1).count(), 10 * large_page_duration.count());
+}
+
 TEST_F(ChronicleTest, NamesADeletedStoryOnlyIfTheRangeOverlapsIt) {
   model.create_story("c/deleted");
   append_events(5, "c/deleted");

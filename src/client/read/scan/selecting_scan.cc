@@ -9,7 +9,13 @@ namespace storylog {
 
 SelectingScan::SelectingScan(Session& session, ReadPlan plan, Task on_update)
     : session_(session), plan_(std::move(plan)), on_update_(std::move(on_update)) {
-  const ReadParameters& parameters = plan_.parameters;
+  ReadParameters& parameters = plan_.parameters;
+  // Each story sends up to last_count candidates, so small pages would cost round trips for events that are discarded.
+  if (parameters.selection.mode == SelectionMode::kLast && (plan_.stories.size() > 1 || !plan_.registries.empty())) {
+    constexpr uint32_t kMinCandidatePageBytes = 4 * kKiB;
+    parameters.max_batch_bytes = parameters.get_batch_size_bytes();
+    parameters.page_bytes = std::max(parameters.page_bytes, kMinCandidatePageBytes);
+  }
   if (parameters.selection.mode == SelectionMode::kLast && !is_empty_filter(parameters.filter) && !parameters.tier) {
     suffix_lengths_ = {1s, 50ms};
     std::erase_if(suffix_lengths_,
