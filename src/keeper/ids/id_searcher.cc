@@ -86,9 +86,11 @@ void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
   if (!slice_search->callback || slice_search->state != SliceSearch::State::kSent) return;
   const size_t index = slice_search->attempt_count;
   const size_t merger_count = slice_search->ranking->size();
-  const bool has_asked_holders = index >= std::min(kIdHolderCount, merger_count);
+  const size_t holder_count = std::min(kIdHolderCount, merger_count);
+  const bool has_asked_holders = index >= holder_count;
   const bool has_reader = has_asked_holders && !slice_search->reader_name.empty();
-  if (has_asked_holders && !has_reader && slice_search->pending_attempt_count > 0) return;
+  // Only the holders get their whole timeout. Each silent merger of a lost zone would otherwise add another.
+  if (index == holder_count && !has_reader && slice_search->pending_attempt_count > 0) return;
   if (has_reader || index >= std::min(slice_search->max_attempt_count, merger_count)) {
     slice_search->state = SliceSearch::State::kReading;
     return mergers_.call_merger(
@@ -98,8 +100,14 @@ void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
         }),
         slice_search->reader_name);
   }
-  slice_search->state = SliceSearch::State::kQueued;
   const size_t rank = slice_search->starts_at_second_holder && !has_asked_holders ? 1 - index : index;
+  // If a holder lacks the index, its rebuild is faster than another timeout.
+  const auto queue = queues_.find((*slice_search->ranking)[rank].name);
+  if (slice_search->max_attempt_count == SIZE_MAX && queue != queues_.end() && queue->second.has_failed) {
+    ++slice_search->attempt_count;
+    return start_next_attempt(slice_search);
+  }
+  slice_search->state = SliceSearch::State::kQueued;
   if (queue_attempt(slice_search, rank) && index == 0 && merger_count > 1) queue_attempt(slice_search, 1 - rank);
 }
 
@@ -190,6 +198,7 @@ void IdSearcher::send_batch(MergerQueue& queue) {
     --queue.pending_request_count;
     schedule_send(queue);
     const bool is_valid = reply && reply->results.size() == batch->size();
+    queue.has_failed = !is_valid;
     if (is_valid) {
       queue.mean_latency += (std::min(get_time() - send_time, kMaxLatencySample) - queue.mean_latency) / 8;
     } else {

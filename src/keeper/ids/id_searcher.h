@@ -57,6 +57,7 @@ class IdSearcher {
     size_t id_count = 0;
     size_t pending_request_count = 0;
     bool is_send_scheduled = false;
+    bool has_failed = false;  // Whether the last finished request did.
     MonotonicTime next_send_time;
     Duration mean_latency{};
   };
