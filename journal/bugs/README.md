@@ -6,7 +6,9 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
+- [full-load-ends-paused-lease](full-load-ends-paused-lease.md): The retention ends a paused lease that awaits a full load
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
+- [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
@@ -313,6 +315,9 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [segment-index-sizes](segment-index-sizes.md): A segment index dictated the size of allocations
+- [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
+- [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
+- [id-lookup-waits-for-lost-mergers](id-lookup-waits-for-lost-mergers.md): An id lookup waits for each lost merger
 - [single-upload-copy-reported-after-reboot](single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine
 - [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
