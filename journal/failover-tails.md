@@ -64,3 +64,26 @@ They are about twice as many, in too few runs to be sure, and the logs do not sh
 
 In the traces with the larger window, a killed leader gave a longest time-to-final of 61 to 96 ms in all eight cases. A cut or a pause gave 133 and 137 ms where the
 silence timeout was short, and 234 to 264 ms in the four other cases, which led to the first change above.
+
+1de8c5e8 then alternated with 0.4.0 on a 32-core AMD EPYC virtual machine, with a new cluster for each case. [Performance](../docs/performance.md#version-050) has the table.
+
+```sh
+make fault-tools
+export PYTHONPATH=tests:bench:build/release/python
+load="--rate=50000 --writers=1000 --stories=150 --readers=150 --threads=6"
+/usr/bin/python3 bench/run_degraded_nodes.py $load --cases kill pause cut
+/usr/bin/python3 -m fault.zone_benchmark $load --faults kill cut_both_ways cut_off kill cut_both_ways cut_off
+```
+
+**Only one of the six runs had the machine to itself,** so the comparison is weak. In the three pairs, the CPUs waited for the host for 411 and 387, 124 and 319, and 132 and 1 s, summed over
+all cores in runs of about 82 s. The undisturbed run met the goals after a kill (82 ms) and a pause (112), and missed it by 4 ms after a cut. The 1,548 ms of the most disturbed one were not traced.
+The zone faults ran twice each on one cluster. Nine traced cuts in one direction had taken 279 to 1,161 ms.
+
+What stands in the way:
+
+- A silent leader costs 75 ms of silence, 11-20 ms for the epoch, and 15-45 ms until all writers have resent. Less silence needs idle entries more often than every 40 ms.
+- A zone with etcd's leader waits for an election of 250-500 ms, because the claim and the activation are transactions.
+- On a machine that stalls, a short timeout and few needless failovers exclude each other.
+
+**Valkey's followers** fell seconds behind with 6,000 writers. The driver's limit of 1,024 entries per read was the suspect, and is now 65,536. With 8 primaries and 14 driver threads that sent
+on time, the busiest story's follower still received nothing for 6 s, and acknowledgements had a p99 of 188 ms. The cause is unknown, so no ratio is published for that load.

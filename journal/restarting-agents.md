@@ -39,6 +39,7 @@ The `campaign` scenario of `bench/run_scenarios.py` doubles the rate to 100,000 
 On an idle 32-core machine, two runs had no failed append. The p99 of a first append was 365 and 508 ms, that of time-to-final 274 and 549 ms, and the last agent had its story after 470 and 999 ms.
 **The goals of 250 and 50 ms are not met.** The agents are not the main cause: the worst seconds also came after they had finished. A story takes two transactions and two waits for mirrors, etcd used 1.3 cores
 and waited for 0.9 more, and the keepers ran 61-82% busy without a tick. These runs precede the [batching of transactions](etcd-load.md#the-cost-of-each-request).
+Two runs with it gave 344 and 705 ms, 158 and 406 ms, and 910 and 594 ms, so it has no measurable effect here. The cause of the later slow seconds is unknown: the traces ran on a disturbed machine.
 
 A paused coordinator delays one replay of each client by 25-29 ms, also if it is the only one or the story has a retention. A keeper then confirms the layout, and later replays
 take their usual 2-4 ms. It was 501 ms, and then 21 ms each.
