@@ -121,8 +121,9 @@ test-sanitizers: test-cpp-sanitized test-python-sanitized
 
 # ClosedLoopDistributionTest repeats ClosedLoopTest's scenario with 16 seeds, which takes minutes with a sanitizer.
 test-cpp-sanitized: build-address build-thread
-	$(CTEST) --test-dir build/address --label-exclude '^simulation$$' --exclude-regex ClosedLoopDistributionTest
-	build/address/test_bin/simulation_runner --seed 1 --count 8 --jobs $(JOBS)
+	build/address/test_bin/simulation_runner --seed 1 --count 8 --jobs $(JOBS) & simulation=$$!; \
+	  $(CTEST) --test-dir build/address --label-exclude '^simulation$$' --exclude-regex ClosedLoopDistributionTest; \
+	  status=$$?; wait $$simulation && exit $$status
 	build/thread/test_bin/linux_runtime_test --gtest_brief
 
 test-python-sanitized: fault-tools build-address build-thread

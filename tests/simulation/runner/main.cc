@@ -18,7 +18,17 @@
 namespace storylog::simulation {
 namespace {
 
-constexpr rlimit kSeedCpuSeconds = {120, RLIM_INFINITY};
+#ifdef __has_feature
+#if __has_feature(address_sanitizer)
+#define STORYLOG_SANITIZER_SLOWDOWN 10
+#endif
+#endif
+#ifndef STORYLOG_SANITIZER_SLOWDOWN
+#define STORYLOG_SANITIZER_SLOWDOWN 1
+#endif
+
+// Detects a hang. The limit allows a seed the same work in every build.
+constexpr rlimit kSeedCpuSeconds = {rlim_t{120} * STORYLOG_SANITIZER_SLOWDOWN, RLIM_INFINITY};
 constexpr size_t kMaxPrintedViolationCount = 3;
 
 // For each coverage point, in the order of their names, the number of seeds that reached it.
