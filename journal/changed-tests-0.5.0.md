@@ -174,3 +174,6 @@ Someone other than its author read each of the first three changes.
 
 **The simulation runner's CPU limit with AddressSanitizer** is 1,200 s instead of 120. Seed 8 passes after 21 s without a sanitizer, with a flat profile, and exceeded the limit with one.
 The limit of other builds, the seeds and the checks are unchanged. Why that seed needs ten times the work of its neighbors was not traced. Not reviewed.
+
+**`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
+test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.

@@ -62,6 +62,9 @@ def test_keeper_restarts_after_a_failed_fsync_without_a_remount(start_cluster, t
 
         for size_bytes in (100, 40_000, 700_000):
             append_event(size_bytes)
+            # A directory's block needs space in the pool at its first write, whose failure would abort the journal.
+            # The status is ignored, because syncfs also reports the previous iteration's failed writes.
+            subprocess.run(["sync", "--file-system", directory], check=False, capture_output=True)
             with contextlib.suppress(OSError):
                 (pool / "filler").write_bytes(bytes(POOL_BYTES))
             append_event(size_bytes)
