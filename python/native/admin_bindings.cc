@@ -5,6 +5,7 @@
 #include "conversion.h"
 #include "core/serialization.h"
 #include "interpreter_lock.h"
+#include "rpc/token_rights.h"
 #include "storylog/admin.h"
 
 namespace storylog::python {
@@ -27,6 +28,9 @@ const char* get_class_name(const ClusterStatus& /*value*/) { return "ClusterStat
 const char* get_class_name(const NodeVersion& /*value*/) { return "NodeVersion"; }
 const char* get_class_name(const ClientVersion& /*value*/) { return "ClientVersion"; }
 const char* get_class_name(const UpgradeStatus& /*value*/) { return "UpgradeStatus"; }
+const char* get_class_name(const Grant& /*value*/) { return "Grant"; }
+const char* get_class_name(const TokenDescription& /*value*/) { return "TokenDescription"; }
+const char* get_class_name(const CreatedToken& /*value*/) { return "CreatedToken"; }
 
 template <typename T>
 py::object convert_field(const T& value) {
@@ -34,6 +38,8 @@ py::object convert_field(const T& value) {
     return py::int_(get_nanoseconds(value));
   } else if constexpr (std::is_same_v<T, Duration>) {
     return py::float_(std::chrono::duration<double>(value).count());
+  } else if constexpr (std::is_same_v<T, Right>) {
+    return py::cast(get_right_name(value));
   } else if constexpr (kIsInstance<T, std::optional>) {
     return value ? convert_field(*value) : py::none();
   } else if constexpr (kIsInstance<T, std::vector>) {
@@ -76,6 +82,15 @@ py::object set_quota(const Admin& admin, const std::string& chronicle, std::opti
   return wrap_method(&Admin::set_quota)(admin, chronicle, {events_per_second, stored_bytes, story_count});
 }
 
+py::object create_token(const Admin& admin, const std::string& name,
+                        const std::vector<std::pair<uint8_t, std::optional<std::string>>>& grant_fields,
+                        std::optional<int64_t> lifetime_ns) {
+  std::vector<Grant> grants;
+  grants.reserve(grant_fields.size());
+  for (const auto& [right, chronicle] : grant_fields) grants.push_back({static_cast<Right>(right), chronicle});
+  return wrap_method(&Admin::create_token)(admin, name, grants, std::optional<Duration>(lifetime_ns));
+}
+
 py::object get_status(const Admin& admin, int64_t wait_ns) {
   return wrap_method(&Admin::get_status)(admin, Duration(wait_ns));
 }
@@ -101,6 +116,9 @@ void bind_admin(py::module_& module) {
       .def("list_nodes", wrap_method(&Admin::list_nodes))
       .def("get_upgrade_status", wrap_method(&Admin::get_upgrade_status))
       .def("finalize_upgrade", wrap_method(&Admin::finalize_upgrade))
+      .def("create_token", &create_token)
+      .def("list_tokens", wrap_method(&Admin::list_tokens))
+      .def("revoke_token", wrap_method(&Admin::revoke_token))
       .def("drain_node", wrap_method(&Admin::drain_node))
       .def("cancel_drain", wrap_method(&Admin::cancel_drain))
       .def("remove_node", wrap_method(&Admin::remove_node))

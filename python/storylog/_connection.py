@@ -64,10 +64,12 @@ class Connection:
             bool(flush_on_signal),
         )
         # A forked child may have another working directory.
+        has_token = credentials.token or os.environ.get("STORYLOG_TOKEN")
+        default_token_file = "" if has_token else os.environ.get("STORYLOG_TOKEN_FILE", "")
         credentials = Credentials(
             make_absolute(credentials.ca_file or os.environ.get("STORYLOG_CA_FILE", "")),
             credentials.token,
-            make_absolute(credentials.token_file or ""),
+            make_absolute(credentials.token_file or default_token_file),
         )
         self.reconnect = functools.partial(Connection, endpoint, timeout, credentials, flush_on_signal)
         if flush_on_signal:

@@ -1,9 +1,9 @@
-"""Administration of stories, chronicles and nodes. In results, times are nanoseconds and durations are seconds."""
+"""Administration of stories, chronicles, nodes and tokens. In results, times are nanoseconds and durations are seconds."""
 
-# The fields of each result class are those of its struct in storylog/admin_types.h, in the same order.
+# The fields of each result class are those of its struct in storylog/admin_types.h or access.h, in the same order.
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import TypeVar
 
@@ -14,6 +14,8 @@ from .errors import InvalidArgumentError
 from .results import LostRange
 
 _Item = TypeVar("_Item")
+
+_RIGHT_NUMBERS = {"read": 1, "write": 2, "admin": 3}  # The values of storylog::Right.
 
 
 @dataclass(frozen=True)
@@ -180,6 +182,35 @@ class UpgradeStatus:
     clients: list[ClientVersion]
 
 
+@dataclass(frozen=True)
+class Grant:
+    """The right "read", "write" or "admin" for one chronicle, or with `chronicle=None` for the cluster."""
+
+    right: str
+    chronicle: str | None
+
+
+@dataclass(frozen=True)
+class TokenDescription:
+    """A token without its secret. A time is None if the token is not revoked, never expires or was never used."""
+
+    id: str
+    name: str
+    grants: list[Grant]
+    created_at: int
+    revoked_at: int | None
+    expires_at: int | None
+    last_used_at: int | None
+
+
+@dataclass(frozen=True)
+class CreatedToken:
+    """`token` is the secret, which the cluster cannot show again."""
+
+    token: str = field(repr=False)
+    description: TokenDescription
+
+
 class Admin:
     """Every call blocks and is idempotent. After a timeout (UnavailableError), a change that has started continues."""
 
@@ -279,6 +310,23 @@ class Admin:
     def finalize_upgrade(self) -> UpgradeStatus:
         """Raise the cluster version to the highest that all nodes support. No node can be rolled back afterwards."""
         return self._admin.finalize_upgrade()
+
+    def create_token(self, name: str, grants: Iterable[Grant], *, expires: Duration | None = None) -> CreatedToken:
+        """Create a token that expires after the duration `expires`. Unlike the other calls, each creates another."""
+        grant_fields = []
+        for grant in grants:
+            if not isinstance(grant, Grant) or grant.right not in _RIGHT_NUMBERS:
+                raise InvalidArgumentError(f"grants has {grant!r}, expected a Grant of read, write or admin")
+            grant_fields.append((_RIGHT_NUMBERS[grant.right], grant.chronicle))
+        return self._admin.create_token(name, grant_fields, convert_optional_duration("expires", expires))
+
+    def list_tokens(self) -> list[TokenDescription]:
+        """Return all tokens, oldest first, including revoked and expired ones."""
+        return self._admin.list_tokens()
+
+    def revoke_token(self, token_id: str) -> TokenDescription:
+        """Make the nodes refuse the token about a second later, on open connections too."""
+        return self._admin.revoke_token(token_id)
 
     def drain_node(self, name: str) -> None:
         """Move the node's data and duties to other nodes, and wait until it can be stopped."""

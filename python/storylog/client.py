@@ -280,6 +280,7 @@ def connect(
     With `timeout`, raise UnavailableError after that time instead, unless STORYLOG_SPOOL_DIRECTORY is set.
 
     A cluster with TLS needs `ca_file` (default: STORYLOG_CA_FILE), and `token` or `token_file`
-    (default: STORYLOG_TOKEN). With `flush_on_signal=False`, the client installs no signal handlers.
+    (default: STORYLOG_TOKEN, or else STORYLOG_TOKEN_FILE). The client reads the file again when it changes.
+    With `flush_on_signal=False`, the client installs no signal handlers.
     """
     return Client(Connection(endpoint, timeout, Credentials(ca_file, token, token_file), flush_on_signal))

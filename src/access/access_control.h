@@ -11,6 +11,9 @@ class AccessControl {
  public:
   AccessControl(Runtime& runtime, RpcServer& server, MetadataStore& metadata);
 
+  // See TokenVerifier::set_clock.
+  void set_clock(ClusterClock& clock) { verifier_.set_clock(clock); }
+
  private:
   TokenVerifier verifier_;
   AccessPolicy policy_;

@@ -12,6 +12,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxGrantCount = 1000;
+constexpr Duration kMaxLifetime = std::chrono::days(36500);
 
 Result<void> validate_creation(const CreateTokenRequest& request) {
   if (!is_token_digest(request.digest)) return Error{ErrorCode::kInvalidArgument, "the token's digest is malformed"};
@@ -25,6 +26,10 @@ Result<void> validate_creation(const CreateTokenRequest& request) {
     }
     if (!grant.chronicle) continue;
     if (auto valid = validate_name("chronicle name", *grant.chronicle); !valid) return valid;
+  }
+  if (request.lifetime && (*request.lifetime <= 0ns || *request.lifetime > kMaxLifetime)) {
+    return make_error(ErrorCode::kInvalidArgument, "the token's lifetime is {}, expected more than 0s and at most {}",
+                      *request.lifetime, kMaxLifetime);
   }
   return validate_name("token name", request.name);
 }
@@ -44,7 +49,10 @@ Callback<StoredRecord<TokenRecord>> make_reply_sender(const Responder<TokenDescr
 
 TokenService::TokenService(const NodeContext& node, bool is_access_controlled)
     : node_(node), is_access_controlled_(is_access_controlled) {
-  if (is_access_controlled) announcer_.emplace(node.runtime, node.metadata);
+  if (is_access_controlled) {
+    announcer_.emplace(node.runtime, node.metadata);
+    use_collector_.emplace(node);
+  }
   node.server.register_handler<CreateTokenRequest>(std::bind_front(&TokenService::create_token, this));
   node.server.register_handler<ListTokensRequest>(std::bind_front(&TokenService::list_tokens, this));
   node.server.register_handler<RevokeTokenRequest>(std::bind_front(&TokenService::revoke_token, this));
@@ -56,7 +64,8 @@ void TokenService::create_token(const CreateTokenRequest& request, const Respond
   }
   if (auto valid = validate_creation(request); !valid) return responder.send_error(valid.error());
   const std::string id = get_token_id(request.digest);
-  const TokenRecord new_record{request.digest, {id, request.name, request.grants, node_.clock.get_time()}};
+  TokenRecord new_record{request.digest, {id, request.name, request.grants, node_.clock.get_time()}};
+  if (request.lifetime) new_record.description.expires_at = new_record.description.created_at + *request.lifetime;
   const auto create_if_new = [new_record](std::optional<TokenRecord>& record, Transaction&) {
     if (record) return false;
     record = new_record;
@@ -67,14 +76,24 @@ void TokenService::create_token(const CreateTokenRequest& request, const Respond
 }
 
 void TokenService::list_tokens(ListTokensRequest /*request*/, const Responder<ListTokensReply>& responder) {
-  const auto send_reply = [responder](const Result<std::vector<TokenRecord>>& records) {
+  if (!use_collector_) return send_listing(responder);
+  use_collector_->collect_uses([this, responder](const Result<void>& collected) {
+    collected ? send_listing(responder) : responder.send_error(collected.error());
+  });
+}
+
+void TokenService::send_listing(const Responder<ListTokensReply>& responder) {
+  const auto send_reply = [this, responder](const Result<std::vector<TokenRecord>>& records) {
     if (!records) return responder.send_error(records.error());
     ListTokensReply reply;
-    for (const TokenRecord& record : *records) reply.tokens.push_back(record.description);
+    for (const TokenRecord& record : *records) {
+      reply.tokens.push_back(record.description);
+      if (use_collector_) use_collector_->apply_last_use(reply.tokens.back());
+    }
     std::ranges::sort(reply.tokens, {}, &TokenDescription::created_at);
     responder.send_reply(reply);
   };
-  list_records<TokenRecord>(node_.metadata, std::string(kTokenPrefix), send_reply);
+  list_records<TokenRecord>(node_.metadata, std::string(kTokenPrefix), scope_.bind(send_reply));
 }
 
 void TokenService::revoke_token(const RevokeTokenRequest& request, const Responder<TokenDescription>& responder) {
@@ -85,6 +104,7 @@ void TokenService::revoke_token(const RevokeTokenRequest& request, const Respond
   const auto revoke = [this](std::optional<TokenRecord>& record, Transaction& transaction) {
     if (!record || record->description.revoked_at) return false;
     record->description.revoked_at = node_.clock.get_time();
+    if (use_collector_) use_collector_->apply_last_use(record->description);
     transaction.writes.push_back({std::string(kLastRevocationKey), serialize_versioned(*record)});
     return true;
   };

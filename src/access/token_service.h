@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "access/revocation_announcer.h"
+#include "access/token_use_collector.h"
 #include "role/node_context.h"
 #include "runtime/callback_scope.h"
 #include "schema/token_messages.h"
@@ -18,11 +19,14 @@ class TokenService {
  private:
   void create_token(const CreateTokenRequest& request, const Responder<TokenDescription>& responder);
   void list_tokens(ListTokensRequest request, const Responder<ListTokensReply>& responder);
+  void send_listing(const Responder<ListTokensReply>& responder);
   void revoke_token(const RevokeTokenRequest& request, const Responder<TokenDescription>& responder);
 
   const NodeContext& node_;
   const bool is_access_controlled_;
-  std::optional<RevocationAnnouncer> announcer_;  // Only if `is_access_controlled_`.
+  // These two exist only if `is_access_controlled_`.
+  std::optional<RevocationAnnouncer> announcer_;
+  std::optional<TokenUseCollector> use_collector_;
   CallbackScope scope_;
 };
 

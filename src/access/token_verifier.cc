@@ -42,6 +42,23 @@ void TokenVerifier::mark_revoked(const std::vector<std::string>& token_ids) {
   }
 }
 
+void TokenVerifier::record_use(const TokenRights& rights) {
+  if (clock_ == nullptr || !rights.check_validity()) return;
+  const Timestamp now = clock_->get_time();
+  const TokenDescription& token = rights.get_token();
+  if (token.expires_at && now >= *token.expires_at) return apply_expiries();
+  last_use_times_[token.id] = now;
+}
+
+ListTokenUsesReply TokenVerifier::list_uses(Timestamp since) const {
+  if (clock_ == nullptr) return {};
+  ListTokenUsesReply reply{.time = clock_->get_time()};
+  for (const auto& [id, time] : last_use_times_) {
+    if (time >= since) reply.last_use_times.emplace(id, time);
+  }
+  return reply;
+}
+
 void TokenVerifier::join_lookup(const std::string& digest, RightsCallback callback) {
   const auto read_token = [this, digest](const RightsCallback& on_verified) {
     const auto on_read = [=, this, revision = revocation_revision_](const Result<StoredRecord<TokenRecord>>& stored) {
@@ -60,6 +77,8 @@ Result<std::shared_ptr<const TokenRights>> TokenVerifier::update_cache(
     if (const auto cached = cache_.extract(digest)) cached.mapped().rights->mark_revoked();
     return make_error(ErrorCode::kUnauthenticated, "this cluster has no token with id {}", get_token_id(digest));
   }
+  if (record->description.expires_at && clock_ == nullptr)
+    return Error{ErrorCode::kUnavailable, "cannot verify the token's expiry until the node's clock is synchronized"};
   if (!revocation_watcher_) watch_revocations();
   CachedToken& cached = cache_[digest];
   if (!cached.rights) cached.rights = std::make_shared<TokenRights>(record->description);
@@ -79,7 +98,14 @@ void TokenVerifier::watch_revocations() {
                               PrefixWatcher::Handlers{on_listing, on_changes});
 }
 
+void TokenVerifier::apply_expiries() {
+  if (clock_ == nullptr) return;
+  const Timestamp now = clock_->get_time();
+  for (const auto& [digest, cached] : cache_) cached.rights->apply_expiry(now);
+}
+
 void TokenVerifier::refresh_cache() {
+  apply_expiries();  // It ends the streams that send no request.
   std::erase_if(cache_, [this](const auto& entry) {
     if (entry.second.revocation_revision == revocation_revision_) return false;
     const bool is_in_use = entry.second.rights.use_count() > 1;

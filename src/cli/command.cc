@@ -108,7 +108,9 @@ void Command::add_connection_options(ConnectionArguments& target) {
       ->capture_default_str();
   Credentials& credentials = target.credentials;
   add_option("--ca-file", credentials.ca_file, "Use TLS and trust this CA certificate (default: STORYLOG_CA_FILE)");
-  add_option("--token-file", credentials.token_file, "File with the token (default: the token in STORYLOG_TOKEN)");
+  add_option(
+      "--token-file", credentials.token_file,
+      "File with the token, which is read again when it changes (default: STORYLOG_TOKEN or STORYLOG_TOKEN_FILE)");
   add_option("--certificate-file", credentials.certificate_file, "A node's certificate, to use instead of a token");
   add_option("--key-file", credentials.key_file, "Private key of that certificate");
 }

@@ -1,7 +1,9 @@
 #include "client/admin_operations.h"
 #include "client/counted_change.h"
+#include "client/token_json.h"
 #include "http/routes.h"
 #include "json/admin_json.h"
+#include "schema/protocol/access_messages.h"
 #include "schema/quota_messages.h"
 #include "schema/upgrade_messages.h"
 
@@ -11,6 +13,12 @@ namespace {
 json::object encode_reply(const auto& reply) { return convert_to_json(reply); }
 
 json::object encode_reply(const ListNodesReply& reply) { return {{"items", convert_to_json(reply.nodes)}}; }
+
+json::object encode_reply(const ListTokensReply& reply) {
+  json::array items;
+  for (const TokenDescription& token : reply.tokens) items.push_back(encode_token(token));
+  return {{"items", items}};
+}
 
 template <typename Item>
 json::object encode_reply(const Page<Item>& page) {
@@ -74,6 +82,7 @@ std::vector<Route> list_admin_routes() {
       {"GET", "/v1/chronicles/{chronicle}/stories/{story}", {}, get_story},
       {"GET", "/v1/nodes", {}, forward_request<ListNodesRequest>},
       {"GET", "/v1/status", {"wait"}, get_status},
+      {"GET", "/v1/tokens", {}, forward_request<ListTokensRequest>},
       {"GET", "/v1/upgrade", {}, forward_request<UpgradeRequest>},
   };
 }

@@ -5,6 +5,7 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "core/serialization.h"
+#include "rpc/token_source.h"
 
 namespace storylog::rpc {
 namespace {
@@ -37,6 +38,7 @@ ClientChannel::ClientChannel(Runtime& runtime, Address address, bool has_priorit
       address_(std::move(address)),
       has_priority_(has_priority),
       expected_cluster_(expected_cluster),
+      token_source_(runtime.get_network().get_token_source()),
       connection_timer_(runtime.create_timer()),
       reconnect_interval_(kMinReconnectInterval),
       deadline_timer_(runtime.create_timer()) {}
@@ -106,6 +108,7 @@ void ClientChannel::send_unsent_requests() {
   if (has_priority_) connection_->raise_priority();
   last_receive_time_ = runtime_.get_monotonic_time();
   connection_timer_->cancel();
+  present_token();
   unsent_size_bytes_ = 0;
   for (UnsentRequest& request : std::exchange(unsent_requests_, {})) {
     const auto call = calls_.find(request.call_id);
@@ -117,6 +120,7 @@ void ClientChannel::send_unsent_requests() {
 }
 
 int64_t ClientChannel::write_request(std::string_view frame_prefix, SharedBytes attachment) {
+  present_token();
   const ClusterId cluster = runtime_.get_cluster_id() ? runtime_.get_cluster_id() : expected_cluster_;
   const ClusterVersion newest_version = runtime_.get_supported_versions().newest;
   if (sent_expectation_.cluster != cluster || sent_expectation_.newest_version != newest_version) {
@@ -129,6 +133,22 @@ int64_t ClientChannel::write_request(std::string_view frame_prefix, SharedBytes 
   connection_->write(frame_prefix, std::move(attachment));
   schedule_upload_sample();
   return end_offset;
+}
+
+void ClientChannel::present_token() {
+  if (token_source_ == nullptr || token_source_->get_version() == sent_token_version_) return;
+  if (std::exchange(sent_token_version_, token_source_->get_version()) != 0) first_token_call_id_ = last_call_id_;
+  connection_->write(token_source_->encode_notice(), {});
+}
+
+Error ClientChannel::translate_token_refusal(uint64_t call_id, const Error& error) {
+  if (error.code != ErrorCode::kUnauthenticated || token_source_ == nullptr) return error;
+  const auto has_token_changed = [&] {
+    return call_id < first_token_call_id_ || token_source_->get_version() != sent_token_version_;
+  };
+  if (!has_token_changed()) token_source_->reload_token();
+  if (!has_token_changed()) return error;
+  return make_error(ErrorCode::kUnavailable, "the request was sent before the token was replaced: {}", error.message);
 }
 
 void ClientChannel::schedule_upload_sample() {
@@ -196,6 +216,7 @@ void ClientChannel::close_connection(const Error& cause) {
   if (decoder_.has_partial_frame()) download_time_ = last_receive_time_;
   decoder_ = {};
   sent_expectation_ = {};
+  sent_token_version_ = 0;
   has_received_bytes_ = false;
   upload_ = {};
   upload_timer_.reset();
@@ -235,6 +256,7 @@ Result<void> ClientChannel::handle_frame(Frame frame) {
     if (!body) return body.error();
     reply = Error{body->code, body->message, body->lost_ranges};
     if (frame.header.call_id == kNoCallId) return translate_version_refusal(reply.error());
+    reply = translate_token_refusal(frame.header.call_id, reply.error());
   } else if (frame.header.type != FrameType::kReply) {
     return make_error(ErrorCode::kInvalidArgument, "frame has type={}, expected a reply",
                       static_cast<int>(frame.header.type));

@@ -64,6 +64,10 @@ class ClientChannel {
   void send_unsent_requests();
   // Returns the offset of the request's end.
   int64_t write_request(std::string_view frame_prefix, SharedBytes attachment);
+  // Sends the token, unless the connection already has its current version.
+  void present_token();
+  // Returns kUnavailable, which callers retry, if the token has changed since the refused call was sent.
+  Error translate_token_refusal(uint64_t call_id, const Error& error);
   void close_connection(const Error& cause);
 
   void handle_data(std::string_view bytes);
@@ -84,7 +88,10 @@ class ClientChannel {
   const Address address_;
   const bool has_priority_;
   const ClusterId& expected_cluster_;
-  ExpectClusterRequest sent_expectation_;  // The connection's last one, or else what a server assumes.
+  ExpectClusterRequest sent_expectation_;     // The connection's last one, or else what a server assumes.
+  TokenSource* const token_source_;           // Null if the process presents no token.
+  uint64_t sent_token_version_ = 0;           // Zero until the connection has a token.
+  uint64_t first_token_call_id_ = kNoCallId;  // Earlier calls may have been sent with another token.
 
   State state_ = State::kIdle;
   bool was_used_ = false;

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "access/access_control.h"
+#include "access/audit_log.h"
 #include "access/token_service.h"
 #include "metadata/etcd/member_check.h"
 #include "metrics/metrics_service.h"
@@ -99,10 +100,12 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
     archive = std::move(*store);
     return archive.get();
   };
+  std::optional<AccessControl> access_control;
   std::optional<TokenService> token_service;
   std::optional<etcd::MemberCheck> etcd_member_check;
   std::optional<MetricsService> metrics_service;
   Node node(runtime, **metadata, open_archive, options.node, [&] {
+    if (access_control) access_control->set_clock(node.get_context()->clock);
     register_process_handlers(*node.get_context());
     metrics_service.emplace(*node.get_context(), runtime, collect_certificate_metrics(options));
     if (options.node.role != NodeRole::kCoordinator) return;
@@ -115,8 +118,8 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
     should_restart = true;
     runtime.stop();
   });
-  std::optional<AccessControl> access_control;
   if (options.tls.is_enabled()) access_control.emplace(runtime, node.get_server(), **metadata);
+  log_administrative_changes(node.get_server(), options.tls.is_enabled());
   Result<std::unique_ptr<HttpService>> http_service = nullptr;
   // This follows the node's first task, so a second process in the same data directory reports that as the cause.
   runtime.post_task([&] {

@@ -11,8 +11,8 @@ namespace {
 
 class TlsNetwork final : public Network {
  public:
-  TlsNetwork(Network& transport, std::shared_ptr<SSL_CTX> context, std::string preamble)
-      : transport_(transport), preamble_(std::move(preamble)) {
+  TlsNetwork(Network& transport, std::shared_ptr<SSL_CTX> context, std::shared_ptr<TokenSource> token_source)
+      : transport_(transport), token_source_(std::move(token_source)) {
     state_->context = std::move(context);
   }
 
@@ -26,19 +26,18 @@ class TlsNetwork final : public Network {
   std::unique_ptr<Connection> connect(const Address& address) override {
     // The transport reports a failure.
     const Result<io::HostAndPort> parts = io::split_address(io::parse_alias(address).address);
-    auto connection =
-        std::make_unique<tls::TlsConnection>(state_, transport_.connect(address), parts ? parts->host : address);
-    connection->write(preamble_, {});
-    return connection;
+    return std::make_unique<tls::TlsConnection>(state_, transport_.connect(address), parts ? parts->host : address);
   }
 
   std::vector<Address> list_aliases(const Address& address) const override { return transport_.list_aliases(address); }
 
   bool has_costly_handshake() const override { return true; }
 
+  TokenSource* get_token_source() const override { return token_source_.get(); }
+
  private:
   Network& transport_;
-  const std::string preamble_;
+  const std::shared_ptr<TokenSource> token_source_;
   const std::shared_ptr<tls::NetworkState> state_ = std::make_shared<tls::NetworkState>();
 };
 
@@ -93,7 +92,8 @@ int verify_server_is_node(int is_valid, X509_STORE_CTX* verifier) {
 
 }  // namespace
 
-Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, TlsPeer peer, std::string preamble) {
+Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, TlsPeer peer,
+                                              std::shared_ptr<TokenSource> token_source) {
   if (!options.is_enabled()) return NetworkDecorator();
   const auto guard = tls::block_fork();
   OPENSSL_init_ssl(OPENSSL_INIT_NO_ATEXIT, nullptr);  // A client's thread may still run while the process exits.
@@ -115,8 +115,8 @@ Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, TlsPeer
         require_node_certificate(SSL_CTX_get0_certificate(context.get()), options.certificate_file);
     if (!valid) return valid.error();
   }
-  return NetworkDecorator([context, preamble = std::move(preamble)](Network& transport) {
-    return std::make_unique<TlsNetwork>(transport, context, preamble);
+  return NetworkDecorator([context, token_source = std::move(token_source)](Network& transport) {
+    return std::make_unique<TlsNetwork>(transport, context, token_source);
   });
 }
 

@@ -1,6 +1,7 @@
 // TLS as a decorator of a Network.
 #pragma once
 
+#include <memory>
 #include <string>
 
 #include "runtime/network.h"
@@ -24,12 +25,12 @@ enum class TlsPeer {
 // Loads the files and verifies the certificate against the CA; a failure is kInvalidArgument. Returns an empty
 // function unless options.is_enabled(). Several threads may use the result at once.
 //
-// An outgoing connection requires a certificate of the CA for the host in its address, and then sends `preamble`
-// before any other data. A failed handshake is kUnauthenticated until the network has listened or completed a
-// handshake. From then on it is kUnavailable, because the fault lies with that one peer and another may serve.
-// An accepted connection may present no certificate, or one that is not a node's; see
+// An outgoing connection requires a certificate of the CA for the host in its address. The networks return
+// `token_source` from get_token_source. A failed handshake is kUnauthenticated until the network has listened or
+// completed a handshake. From then on it is kUnavailable, because the fault lies with that one peer and another may
+// serve. An accepted connection may present no certificate, or one that is not a node's; see
 // Connection::has_trusted_certificate.
 Result<NetworkDecorator> create_tls_decorator(const TlsOptions& options, TlsPeer peer = TlsPeer::kNode,
-                                              std::string preamble = {});
+                                              std::shared_ptr<TokenSource> token_source = {});
 
 }  // namespace storylog

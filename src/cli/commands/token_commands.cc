@@ -2,6 +2,7 @@
 #include <map>
 
 #include "cli/admin_command.h"
+#include "client/token_json.h"
 #include "core/format.h"
 #include "rpc/token_rights.h"
 
@@ -17,22 +18,9 @@ struct RightArguments {
 
 struct CreationArguments : AdminArguments {
   std::map<Right, RightArguments> rights;
+  std::optional<Duration> lifetime;
   bool prints_token_only = false;
 };
-
-json::object encode_token(const TokenDescription& token) {
-  json::array rights;
-  for (const Grant& grant : token.grants) {
-    const std::string_view name = get_right_name(grant.right);
-    rights.emplace_back(grant.chronicle ? fmt::format("{}:{}", name, *grant.chronicle)
-                                        : fmt::format("cluster-{}", name));
-  }
-  return {{"id", token.id},
-          {"name", token.name},
-          {"rights", rights},
-          {"created_at", format_timestamp(token.created_at)},
-          {"revoked_at", token.revoked_at ? json::value(format_timestamp(*token.revoked_at)) : json::value()}};
-}
 
 Result<void> create_token(const Admin& admin, const CreationArguments& arguments, Output& output) {
   std::vector<Grant> grants;
@@ -40,7 +28,7 @@ Result<void> create_token(const Admin& admin, const CreationArguments& arguments
     if (scope.is_cluster_wide) grants.push_back({right});
     for (const std::string& chronicle : scope.chronicles) grants.push_back({right, chronicle});
   }
-  const Result<CreatedToken> created = admin.create_token(arguments.name, grants);
+  const Result<CreatedToken> created = admin.create_token(arguments.name, grants, arguments.lifetime);
   if (!created) return created.error();
   json::object object = encode_token(created->description);
   object["token"] = created->token;
@@ -76,9 +64,12 @@ void declare_token_commands(Command& root) {
     create.add_option("--" + name, scope.chronicles, fmt::format("Grant the {} right for this chronicle", name));
     create.add_flag("--cluster-" + name, scope.is_cluster_wide, "Grant it for the cluster and all chronicles");
   }
+  create.add_option("--expires", arguments.lifetime,
+                    "Time after which the token expires, such as 30d (default: never)");
   create.add_flag("--token-only", arguments.prints_token_only, "Print only the token, as --token-file expects it");
 
-  set_admin_action(token.add_subcommand("list", "List the tokens, without their secrets"), list_tokens);
+  set_admin_action(token.add_subcommand("list", "List the tokens with their last use, without their secrets"),
+                   list_tokens);
 
   Command& revoke = token.add_subcommand("revoke", "Invalidate a token, on open connections too");
   revoke.add_required_option("id", set_admin_action(revoke, revoke_token).name, "The id from 'token list'");
