@@ -148,6 +148,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [dependency-checks](dependency-checks.md): Checking etcd and the archive
 - [runbook](runbook.md): Tested procedures, and work after a restore
 - [access-control](access-control.md): TLS and revocable tokens
+- [token-rotation](token-rotation.md): Replacing a running client's token, expiry, last use and the audit log
 - [node-certificates](node-certificates.md): Which certificates are nodes, and who may claim
 - [foreign-clusters](foreign-clusters.md): Requests that reach another cluster
 

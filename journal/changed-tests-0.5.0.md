@@ -177,3 +177,6 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.
+
+**`test_mcp_server.py`** limits every reply to 65,536 bytes instead of 70,000, and expects the new tool `get_list_page`. `test_size_limit_includes_skipped_stories` is no longer expected to fail, and also checks
+the pages of events, rows and skipped stories. Not reviewed.

@@ -356,6 +356,8 @@ paths:
       parameters:
         - $ref: "#/components/parameters/health_wait"
       responses: *object_responses
+  /v1/tokens:
+    get: {operationId: listTokens, summary: The output of `storylog token list`, responses: *object_responses}
   /v1/upgrade:
     get: {operationId: getUpgradeStatus, summary: The output of `storylog upgrade status`, responses: *object_responses}
   /v1:

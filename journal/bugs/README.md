@@ -9,7 +9,6 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [full-load-ends-paused-lease](full-load-ends-paused-lease.md): The retention ends a paused lease that awaits a full load
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
-- [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
@@ -361,6 +360,8 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [late-administrative-requests](late-administrative-requests.md): A late attempt of an administrative call undid a later one
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
+- [mcp-reply-size](mcp-reply-size.md): An MCP reply could exceed 64 KiB
+- [mcp-unanswered-requests](mcp-unanswered-requests.md): The MCP server did not answer batches, fractional ids and invalid JSON
 - [mcp-unparsed-request](mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [node-removal-stops](node-removal-stops.md): A `node remove` that timed out did not continue
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units

@@ -6,7 +6,7 @@ import dataclasses
 from typing import Any
 
 from . import aio
-from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors
+from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, count_fitting_items, take_items
 from ._native import format_timestamp
 from ._payloads import encode_json
 from .claims import ClaimStatus
@@ -123,19 +123,17 @@ class ClaimTools:
             statuses = await self._client.story(story).list_claims(
                 operation_ids and sorted(operation_ids), states=states, limit=read_limit, after=after
             )
-        claims: list[dict[str, Any]] = []
-        size_bytes = 0
-        for fields in map(_convert_status, statuses[:limit]):
-            size_bytes += len(encode_json(fields).encode()) + 1
-            if size_bytes > MAX_REPLY_BYTES:
-                break
-            claims.append(fields)
-        is_truncated = len(claims) < len(statuses)
-        return encode_json(
-            {
-                "truncated": is_truncated,
-                "complete": statuses.complete and not is_truncated,
-                "complete_through": format_timestamp(statuses.complete_through),
-                "claims": claims,
-            }
-        )
+        claims = take_items(map(_convert_status, statuses[:limit]))
+
+        def encode_reply(claim_count: int) -> str:
+            is_truncated = claim_count < len(statuses)
+            return encode_json(
+                {
+                    "truncated": is_truncated,
+                    "complete": statuses.complete and not is_truncated,
+                    "complete_through": format_timestamp(statuses.complete_through),
+                    "claims": claims[:claim_count],
+                }
+            )
+
+        return encode_reply(count_fitting_items(len(claims), encode_reply))

@@ -8,7 +8,7 @@ from typing import Annotated, Any, Literal
 from pydantic import Field
 
 from . import aio
-from ._mcp_replies import MAX_REPLY_BYTES, convert_errors
+from ._mcp_replies import MAX_REPLY_BYTES, convert_errors, count_fitting_items, cut_verdict_lists, take_items
 from ._native import format_timestamp, format_verdict_json, resolve_time
 from ._payloads import encode_json
 from .summaries import Summary, SummaryRow
@@ -96,16 +96,13 @@ class SummaryTools:
                 skip_expired=skip_expired,
                 skip_lost=skip_lost,
             )
-        rows: list[dict[str, Any]] = []
-        size_bytes = 0
-        for row in summary.rows[offset:]:
-            encoded_row = _encode_row(row, list(group_by or []))
-            size_bytes += len(encode_json(encoded_row).encode()) + 1
-            if rows and size_bytes > MAX_REPLY_BYTES:
-                break
-            rows.append(encoded_row)
-        is_truncated = offset + len(rows) < len(summary.rows)
-        reply = json.loads(format_verdict_json(summary)) | {"row_count": summary.row_count, "truncated": is_truncated}
-        if is_truncated:
-            reply["next_page"] = {"offset": offset + len(rows)} | _pin_times(summary, start, end, silent_since)
-        return encode_json(reply | {"rows": rows})
+        rows = take_items(_encode_row(row, list(group_by or [])) for row in summary.rows[offset:])
+        verdict = cut_verdict_lists(json.loads(format_verdict_json(summary))) | {"row_count": summary.row_count}
+
+        def encode_reply(row_count: int) -> str:
+            reply = verdict | {"truncated": offset + row_count < len(summary.rows)}
+            if reply["truncated"]:
+                reply["next_page"] = {"offset": offset + row_count} | _pin_times(summary, start, end, silent_since)
+            return encode_json(reply | {"rows": rows[:row_count]})
+
+        return encode_reply(count_fitting_items(len(rows), encode_reply) or min(len(rows), 1))

@@ -1,4 +1,4 @@
-"""Administration of stories, chronicles, nodes and tokens. In results, times are nanoseconds and durations are seconds."""
+"""Administration of stories, chronicles, nodes and tokens. In results, times are nanoseconds, durations seconds."""
 
 # The fields of each result class are those of its struct in storylog/admin_types.h or access.h, in the same order.
 

@@ -15,53 +15,71 @@ from pydantic import Field
 
 from . import aio
 from ._mcp_claims import ClaimTools
-from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, encode_lost_ranges
+from ._mcp_replies import (
+    MAX_REPLY_BYTES,
+    PREVIEW_CHARACTER_COUNT,
+    convert_errors,
+    count_fitting_items,
+    cut_verdict_lists,
+    encode_lost_ranges,
+    get_list_page,
+)
 from ._mcp_summaries import SummaryTools
 from ._mcp_transport import open_standard_streams
 from ._native import format_event_json, format_timestamp, format_verdict_json, resolve_time
 from ._payloads import encode_json
 from ._reading import ReplayOptions
-from .errors import InvalidArgumentError, StorylogError
+from .errors import InvalidArgumentError, OutcomeUnknownError, StorylogError
 from .results import Event
 
 _MAX_STORY_COUNT = 200
 
 
 class _EventPage:
-    """The events that fit in one reply."""
+    """Collects events until they exceed one reply, and encodes those that fit beside the verdict."""
 
     def __init__(self, max_event_count: int) -> None:
-        self.events: list[dict[str, Any]] = []
-        self.truncated_event: Event | None = None  # The first that was omitted or cut.
         self._max_event_count = max_event_count
+        self._events: list[dict[str, Any]] = []
         self._size_bytes = 0
 
+    @property
+    def is_overfull(self) -> bool:
+        return self._size_bytes > MAX_REPLY_BYTES or len(self._events) > self._max_event_count
+
     def add_event(self, event: Event) -> None:
-        if self.truncated_event:
+        if self.is_overfull:
             return
         fields = {name: value for name, value in json.loads(format_event_json(event)).items() if value is not None}
         self._size_bytes += len(encode_json(fields).encode()) + 1
-        if self._size_bytes <= MAX_REPLY_BYTES and len(self.events) < self._max_event_count:
-            self.events.append(fields)
-            return
-        self.truncated_event = event
-        if not self.events:
-            name = "payload" if "payload" in fields else "payload_base64"
-            self.events.append(fields | {name: fields[name][:PREVIEW_CHARACTER_COUNT], "payload_truncated": True})
+        self._events.append(fields)
 
     def encode_reply(self, verdict: dict[str, Any], pins_end: bool = False) -> str:
-        reply = verdict | {"truncated": self.truncated_event is not None}
-        if self.truncated_event:
-            reply["verdict"] = "incomplete"
-            if not self.truncated_event.provisional:
-                reply["complete_through"] = format_timestamp(self.truncated_event.timestamp)
-            last = self.events[-1]
-            if "provisional" not in last:
-                reply["next_page"] = {"start": last["timestamp"], "after": [last["story"], last["operation_id"]]}
-                # Which events are the last ones depends on the end.
-                reply["next_page"] |= {"end": verdict["end"]} if pins_end else {}
-                reply["next_page"] |= {"skip_expired": True} if verdict.get("skipped_stories") else {}
-        return encode_json(reply | {"events": self.events})
+        verdict = cut_verdict_lists(verdict)
+
+        def encode_events(whole_count: int) -> str:
+            reply = verdict | {"truncated": whole_count < len(self._events)}
+            events = self._events[:whole_count]
+            if reply["truncated"]:
+                truncated_event = self._events[whole_count]  # The first that is omitted or cut.
+                events = events or [_cut_payload(truncated_event)]
+                reply["verdict"] = "incomplete"
+                if "provisional" not in truncated_event:
+                    reply["complete_through"] = truncated_event["timestamp"]
+                last = events[-1]
+                if "provisional" not in last:
+                    reply["next_page"] = {"start": last["timestamp"], "after": [last["story"], last["operation_id"]]}
+                    # Which events are the last ones depends on the end.
+                    reply["next_page"] |= {"end": verdict["end"]} if pins_end else {}
+                    reply["next_page"] |= {"skip_expired": True} if verdict.get("skipped_stories") else {}
+            return encode_json(reply | {"events": events})
+
+        return encode_events(count_fitting_items(min(len(self._events), self._max_event_count), encode_events))
+
+
+def _cut_payload(event: dict[str, Any]) -> dict[str, Any]:
+    name = "payload" if "payload" in event else "payload_base64"
+    return event | {name: event[name][:PREVIEW_CHARACTER_COUNT], "payload_truncated": True}
 
 
 # The docstrings are the tool descriptions. Optional text defaults to "", because the MCP library parses an argument
@@ -88,7 +106,8 @@ class _Tools:
                 return encode_json(dataclasses.asdict(await admin.describe_chronicle(source)))
             story = await admin.describe_story(source)
         usage = {"story": source, "event_count": story.event_count, "stored_bytes": story.stored_bytes}
-        return encode_json(usage | {"lost_ranges": story.lost_ranges} | encode_lost_ranges(story.lost_ranges or []))
+        usage |= {"lost_ranges": story.lost_ranges} | encode_lost_ranges(story.lost_ranges or [])
+        return encode_json(cut_verdict_lists(usage))
 
     async def append(
         self, story: str, payload: str, kind: str = "", run_id: str = "", operation_id: str = "", occurred_at: str = ""
@@ -154,7 +173,7 @@ class _Tools:
                         continue
                     page.add_event(event)
                     # After a provisional event, only the scan's verdict has complete_through.
-                    if page.truncated_event and not (event.provisional or last or latest):
+                    if page.is_overfull and not (event.provisional or last or latest):
                         verdict = encode_lost_ranges(stream.lost_ranges)
                         if skip_expired or not start:
                             # Only a verdict lists them, and a replay that selects no event gets one cheaply.
@@ -193,7 +212,8 @@ class _StrictServer(FastMCP):
                 return await super().call_tool(name, arguments)
             finally:
                 self._cancel_scopes.pop(request_id, None)
-        raise ToolError("Request cancelled")
+        with convert_errors():
+            raise OutcomeUnknownError("the request was cancelled, but a change that it has sent may still be stored")
 
     def _cancel_call(self, request_id: RequestId) -> None:
         if scope := self._cancel_scopes.get(request_id):
@@ -211,6 +231,7 @@ async def _serve_tools(endpoint: str | None) -> None:
         read_only = ToolAnnotations(readOnlyHint=True)
         server.add_tool(tools.list_stories, annotations=read_only, structured_output=False)
         server.add_tool(tools.get_usage, annotations=read_only, structured_output=False)
+        server.add_tool(get_list_page, annotations=read_only, structured_output=False)
         server.add_tool(tools.append, annotations=ToolAnnotations(destructiveHint=False), structured_output=False)
         server.add_tool(tools.replay, annotations=read_only, structured_output=False)
         server.add_tool(SummaryTools(client).summarize, annotations=read_only, structured_output=False)

@@ -51,7 +51,7 @@ TokenService::TokenService(const NodeContext& node, bool is_access_controlled)
     : node_(node), is_access_controlled_(is_access_controlled) {
   if (is_access_controlled) {
     announcer_.emplace(node.runtime, node.metadata);
-    use_collector_.emplace(node);
+    use_collector_.emplace(node.runtime, node.metadata, node.clock);
   }
   node.server.register_handler<CreateTokenRequest>(std::bind_front(&TokenService::create_token, this));
   node.server.register_handler<ListTokensRequest>(std::bind_front(&TokenService::list_tokens, this));

@@ -19,22 +19,28 @@ bool is_save_due(Timestamp last_use_time, Timestamp saved_time, Timestamp now) {
 
 }  // namespace
 
-TokenUseCollector::TokenUseCollector(const NodeContext& node)
-    : node_(node), client_(node.runtime, false, 2 * kRoundInterval), round_timer_(node.runtime, kRoundInterval, [this] {
-        if (!std::exchange(is_round_running_, true)) collect_uses([this](const Result<void>&) { save_uses(""); });
-      }) {}
+TokenUseCollector::TokenUseCollector(Runtime& runtime, MetadataStore& metadata, ClusterClock& clock)
+    : runtime_(runtime),
+      metadata_(metadata),
+      clock_(clock),
+      client_(runtime, false, 2 * kRoundInterval),
+      round_timer_(runtime, kRoundInterval, [this] { start_round(); }) {}
 
 void TokenUseCollector::collect_uses(Callback<void> callback) {
   const auto on_nodes = [this, callback = std::move(callback)](const Result<std::vector<NodeRecord>>& nodes) {
     if (!nodes) return callback(nodes.error());
     query_nodes(*nodes, scope_.bind([callback] { callback({}); }));
   };
-  list_records<NodeRecord>(node_.metadata, std::string(kNodePrefix), scope_.bind(on_nodes));
+  list_records<NodeRecord>(metadata_, std::string(kNodePrefix), scope_.bind(on_nodes));
 }
 
 void TokenUseCollector::apply_last_use(TokenDescription& token) const {
   if (const auto use = uses_.find(token.id); use != uses_.end())
     token.last_used_at = std::max(token.last_used_at.value_or(Timestamp()), use->second.last_use_time);
+}
+
+void TokenUseCollector::start_round() {
+  if (!std::exchange(is_round_running_, true)) collect_uses([this](const Result<void>&) { save_uses(""); });
 }
 
 void TokenUseCollector::query_nodes(const std::vector<NodeRecord>& nodes, Task on_finished) {
@@ -49,11 +55,11 @@ void TokenUseCollector::query_nodes(const std::vector<NodeRecord>& nodes, Task o
     const Address& address = nodes[index].address;
     client_.call(address, ListTokenUsesRequest{collected_times_[address]}, kNodeTimeout, on_reply);
   };
-  run_concurrent_loop(node_.runtime, nodes.size(), SIZE_MAX, query_node, std::move(on_finished));
+  run_concurrent_loop(runtime_, nodes.size(), SIZE_MAX, query_node, std::move(on_finished));
 }
 
 void TokenUseCollector::save_uses(const std::string& previous_id) {
-  const Timestamp now = node_.clock.get_time();
+  const Timestamp now = clock_.get_time();
   const auto use = std::find_if(uses_.upper_bound(previous_id), uses_.end(), [now](const auto& entry) {
     return is_save_due(entry.second.last_use_time, entry.second.saved_time, now);
   });
@@ -74,7 +80,7 @@ void TokenUseCollector::save_uses(const std::string& previous_id) {
     }
     save_uses(id);
   };
-  update_record<TokenRecord>(node_.metadata, scope_, make_token_key(use->first), set_last_use, on_saved);
+  update_record<TokenRecord>(metadata_, scope_, make_token_key(use->first), set_last_use, on_saved);
 }
 
 }  // namespace storylog

@@ -11,6 +11,10 @@ import storylog
 
 mcp = pytest.importorskip("mcp", reason="`make test-extras` provides the MCP library")
 
+from mcp.server.fastmcp.exceptions import ToolError  # noqa: E402
+
+from storylog._mcp_replies import convert_errors, get_list_page  # noqa: E402
+
 
 @pytest.fixture
 def run_session(shared_cluster):
@@ -32,14 +36,14 @@ def run_session(shared_cluster):
 async def call_tool(session, name, **arguments):
     result = await session.call_tool(name, arguments)
     assert not result.isError, result
-    assert len(result.content[0].text.encode()) < 70_000
+    assert len(result.content[0].text.encode()) <= 64 << 10
     return json.loads(result.content[0].text)
 
 
-async def read_pages(session, **arguments):
-    pages = [await call_tool(session, "replay", **arguments)]
+async def read_pages(session, name="replay", **arguments):
+    pages = [await call_tool(session, name, **arguments)]
     while "next_page" in pages[-1]:
-        pages.append(await call_tool(session, "replay", **arguments | pages[-1]["next_page"]))
+        pages.append(await call_tool(session, name, **arguments | pages[-1]["next_page"]))
     return pages
 
 
@@ -49,7 +53,7 @@ def test_appends_lists_and_replays(run_session, story, chronicle_name):
     async def use_session(session):
         names = {tool.name for tool in (await session.list_tools()).tools}
         claim_names = {"claim", "renew_claim", "release_claim", "finish_claim", "list_claims"}
-        assert names == {"list_stories", "get_usage", "append", "replay", "summarize"} | claim_names
+        assert names == {"list_stories", "get_list_page", "get_usage", "append", "replay", "summarize"} | claim_names
         for is_duplicate in [False, True]:
             ack = await call_tool(session, "append", story=story.path, payload=payload, operation_id="null")
             assert (ack["duplicate"], ack["operation_id"]) == (is_duplicate, "null")
@@ -255,18 +259,143 @@ def test_pages_of_a_chronicle_list_its_deleted_story(run_session, client, story,
     assert [page["skipped_stories"] for page in pages] == [[deleted_path]] * len(pages)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/mcp-reply-size.md")
 def test_size_limit_includes_skipped_stories(run_session, client, story, chronicle_name):
-    story.append("payload")
+    payloads = [f"{index:0500}" for index in range(300)]
+    with story.writer() as writer:
+        for index, payload in enumerate(payloads):
+            writer.append(payload, run_id=f"{index:0128}")
     admin = client.admin(timeout=120)
     paths = [f"{chronicle_name}/{index:0128}" for index in range(550)]
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(admin.create_story, paths))
         list(executor.map(admin.delete_story, paths))
 
-    result = run_session(lambda session: session.call_tool("replay", {"path": chronicle_name, "last": 1}))
+    async def use_session(session):
+        last_page = await call_tool(session, "replay", path=chronicle_name, last=1)
+        event_pages = await read_pages(session, path=chronicle_name)
+        row_pages = await read_pages(session, "summarize", path=chronicle_name, group_by=["story", "run_id", "kind"])
+        assert [event["payload"] for page in event_pages for event in page["events"]] == payloads
+        assert sum(len(page["rows"]) for page in row_pages) == len(payloads) and len(row_pages) > 1
+        for page in [last_page, event_pages[0], *row_pages]:
+            assert page["skipped_stories_truncated"]["item_count"] == len(paths)
+            pages = await read_pages(session, "get_list_page", **page["skipped_stories_truncated"]["get_list_page"])
+            assert sorted(page["skipped_stories"] + [path for rest in pages for path in rest["items"]]) == paths
+        assert "NOT_FOUND" in (await session.call_tool("get_list_page", {"list_id": "unknown"})).content[0].text
 
-    assert not result.isError and len(result.content[0].text.encode()) < 70_000
+    run_session(use_session)
+
+
+def test_size_limit_includes_the_lost_ranges_of_an_error():
+    ranges = [storylog.LostRange(f"lab/story-{index}", index, index + 1) for index in range(3000)]
+    error = storylog.DataLossError("x" * 100_000)
+    error.lost_ranges = ranges
+
+    with pytest.raises(ToolError) as raised, convert_errors():
+        raise error
+
+    texts = [str(raised.value)]
+    reply = json.loads(texts[0])
+    items, arguments = reply["lost_ranges"], reply["lost_ranges_truncated"]["get_list_page"]
+    while arguments:
+        texts.append(asyncio.run(get_list_page(**arguments)))
+        page = json.loads(texts[-1])
+        items, arguments = items + page["items"], page.get("next_page")
+    assert [item["story"] for item in items] == [lost_range.story for lost_range in ranges]
+    assert max(len(text.encode()) for text in texts) <= 64 << 10
+
+
+def test_size_limit_includes_the_verdict(run_session, story):
+    """One of these events fits a reply without the verdict, but not with it."""
+    for size_bytes in range(64_900, 65_500, 50):
+        story.append("a" * size_bytes)
+
+    pages = run_session(lambda session: read_pages(session, path=story.path))
+
+    events = [event for page in pages for event in page["events"]]
+    assert len(events) == 12 and {"payload_truncated" in event for event in events} == {False, True}
+
+
+def exchange_lines(endpoint, lines):
+    """Sends `lines` to an initialized server, ends its input, and returns the lines of its later output."""
+    parameters = {"protocolVersion": "2025-03-26", "capabilities": {}, "clientInfo": {"name": "test", "version": "1"}}
+    first_lines = [
+        "\ufeff" + json.dumps({"jsonrpc": "2.0", "id": "first", "method": "initialize", "params": parameters}),
+        json.dumps({"jsonrpc": "2.0", "method": "notifications/initialized"}),
+    ]
+    server = subprocess.run(
+        [sys.executable, "-m", "storylog.mcp_server", "--endpoint", endpoint],
+        cwd=Path(storylog.__file__).parents[1],
+        input="\r\n".join(first_lines + lines).encode(),
+        stdout=subprocess.PIPE,
+        check=True,
+    )
+    responses = [json.loads(line) for line in server.stdout.splitlines()]
+    [initialization] = [item for item in responses if isinstance(item, dict) and item["id"] == "first"]
+    assert "result" in initialization
+    return [item for item in responses if item is not initialization]
+
+
+def summarize_response(response):
+    """Returns the id and the error code of a response, or of each one in a batch, as JSON text."""
+    if isinstance(response, list):
+        return f"[{', '.join(sorted(map(summarize_response, response)))}]"
+    return f"{json.dumps(response['id'])} {response['error']['code'] if 'error' in response else 'ok'}"
+
+
+def test_answers_every_request_once(shared_cluster):
+    def encode_ping(id_text):
+        return f'{{"jsonrpc":"2.0","id":{id_text},"method":"ping"}}'
+
+    notification = '{"jsonrpc":"2.0","method":"notifications/cancelled"}'
+    expected_responses = {
+        encode_ping("3.0"): "3.0 ok",
+        encode_ping("1.5"): "1.5 ok",
+        encode_ping('"3"'): '"3" ok',
+        encode_ping("null"): "null -32600",
+        encode_ping("true"): "null -32600",
+        encode_ping("1e999"): "null -32600",
+        '{"jsonrpc":"2.0",\r"id":4,"method":"ping"}': "4 ok",
+        '{"jsonrpc":"2.0","id":5}': "5 -32600",
+        '{"id":6,"method":"ping"}': "6 -32600",
+        '{"jsonrpc":"2.0","id":7,"method":"ping","params":[]}': "7 -32600",
+        '{"jsonrpc":"2.0","id":8,"method":"unknown"}': "8 -32602",
+        f"[{encode_ping(9)},{notification},1,{encode_ping(9)}]": "[9 ok, 9 ok, null -32600]",
+        f"[{notification}]": None,
+        '{"jsonrpc":"2.0","id":10,"result":{}}': None,
+        " ": None,
+        "[]": "null -32600",
+        "null": "null -32600",
+        '{"jsonrpc":': "null -32700",
+    }
+
+    responses = exchange_lines(shared_cluster.endpoint, list(expected_responses))
+
+    assert sorted(map(summarize_response, responses)) == sorted(filter(None, expected_responses.values()))
+
+
+def encode_append(request_id, story_path):
+    call = {"name": "append", "arguments": {"story": story_path, "payload": "payload"}}
+    return json.dumps({"jsonrpc": "2.0", "id": request_id, "method": "tools/call", "params": call})
+
+
+def test_finishes_running_calls_at_the_end_of_the_input(shared_cluster, story):
+    responses = exchange_lines(shared_cluster.endpoint, [encode_append(index, story.path) for index in range(50)])
+
+    assert sorted(response["id"] for response in responses if not response["result"]["isError"]) == list(range(50))
+    assert len(story.replay().events) == 50
+
+
+def test_cancelled_append_has_an_unknown_outcome(start_cluster):
+    cluster = start_cluster()
+    for index in range(3):
+        cluster.kill_node(f"keeper-{index}")
+    # A cancellation that precedes the start of its call has no effect, so it is repeated.
+    cancellation = json.dumps({"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 1}})
+
+    [response] = exchange_lines(cluster.endpoint, [encode_append(1, "lab/story"), *[cancellation] * 100])
+
+    text = response["result"]["content"][0]["text"]
+    assert response["result"]["isError"] and "OUTCOME_UNKNOWN" in text and "cancelled" in text
 
 
 def test_survives_cancellation_of_finishing_calls(shared_cluster, story):
