@@ -26,7 +26,8 @@ class TokenUse : public testing::Test {
   Result<std::shared_ptr<const TokenRights>> verify_new_token(std::optional<Timestamp> expires_at = {}) {
     const std::string token = generate_token();
     const std::string digest = compute_token_digest(token);
-    const TokenRecord record{digest, {.id = get_token_id(digest), .grants = {{Right::kAdmin}}, .expires_at = expires_at}};
+    const TokenRecord record{digest,
+                             {.id = get_token_id(digest), .grants = {{Right::kAdmin}}, .expires_at = expires_at}};
     metadata_.put_key(make_token_key(record.description.id), serialize_versioned(record));
     Result<std::shared_ptr<const TokenRights>> rights = Error{ErrorCode::kOutcomeUnknown, "no result"};
     verifier_.verify_token(token, [&rights](const auto& result) { rights = result; });
