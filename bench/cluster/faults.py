@@ -11,7 +11,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from host import NODE_ROLES, PORTS, Host
-from servers import erase_server, restart_server, start_servers
+from servers import erase_server, restart_node, start_servers
 
 SELECTION_SECONDS = 3
 MAX_CLOCK_OFFSET_SECONDS = 0.005
@@ -92,7 +92,7 @@ def pause_etcd_leader(host: Host, options: argparse.Namespace) -> None:
         pause_process(host, "etcd", options.pause_seconds)
 
 
-def restart_hosts_in_turn(host: Host, _options: argparse.Namespace) -> None:
+def restart_hosts_in_turn(host: Host, options: argparse.Namespace) -> None:
     """Restarts the nodes of each role's first hosts gracefully, one host at a time, as an upgrade does."""
     names = list(dict.fromkeys(name for role in NODE_ROLES for name in host.hosts[role][:RESTARTED_HOSTS_PER_ROLE]))
     if host.name not in names:
@@ -101,7 +101,7 @@ def restart_hosts_in_turn(host: Host, _options: argparse.Namespace) -> None:
     status = host.run_storylog("status", "--wait=2s", check=False)
     print(f"restarting the nodes of {host.name}; the cluster's problems: {status.get('problems', status)}", flush=True)
     with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda role: restart_server(host, role), NODE_ROLES))
+        list(executor.map(lambda role: restart_node(host, role, options.restart_program), NODE_ROLES))
 
 
 FAULTS: dict[str, Callable[[Host, argparse.Namespace], None]] = {

@@ -41,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
         option = f"--{phase.rpartition('/')[2]}-seconds"
         run.add_argument(option, dest=phase, metavar="SECONDS", type=int, default=seconds, help="0 omits this phase")
     run.add_argument("--pause-seconds", type=int, default=6, help="how long a paused process stays paused")
+    run.add_argument("--restart-program", default="storylog", help="the program that rolling-restart starts")
     run.add_argument("--recorder-rate", type=int, default=2000, help="events per second of each recorder")
     run.add_argument("--fault", type=parse_fault, action="append", default=[], metavar="SECOND:" + "|".join(FAULTS))
     run.add_argument("name", help="a new name for this run and its chronicle")

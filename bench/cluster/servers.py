@@ -110,12 +110,12 @@ def stop_server(host: Host, role: str, signal_number: signal.Signals) -> None:
             select.select([process], [], [])  # Its ports are in use until all of its threads have ended.
 
 
-def restart_server(host: Host, role: str) -> None:
-    """Stops the running process of `role` gracefully, and starts it again with the same settings."""
+def restart_node(host: Host, role: str, program: str) -> None:
+    """Stops the running node of `role` gracefully, and starts `program` with the same settings."""
     if pid := host.find_process(role):
-        command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+        arguments = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:-1]
         stop_server(host, role, signal.SIGTERM)
-        host.start_process(role, command)
+        host.start_process(role, [program, *arguments])
 
 
 def erase_server(host: Host, role: str) -> None:
