@@ -7,8 +7,8 @@ set(multiarch ${CMAKE_HOST_SYSTEM_PROCESSOR}-linux-gnu)
 # libstdc++ uses the headers of a newer glibc if it finds them, so /usr/include must not be searched.
 set(library_headers ${CMAKE_BINARY_DIR}/library-headers)
 file(MAKE_DIRECTORY ${library_headers})
-foreach(path boost CLI ${multiarch}/curl date fmt gperftools lz4.h protozero spdlog toml++ utf8 utf8.h utf8cpp xxhash.h
-             zconf.h zdict.h zlib.h zstd.h zstd_errors.h)
+foreach(path boost CLI ${multiarch}/curl date fmt gperftools lz4.h protozero pugiconfig.hpp pugixml.hpp spdlog toml++
+             utf8 utf8.h utf8cpp xxhash.h zconf.h zdict.h zlib.h zstd.h zstd_errors.h)
   cmake_path(GET path FILENAME name)
   file(CREATE_LINK /usr/include/${path} ${library_headers}/${name} SYMBOLIC)
 endforeach()

@@ -146,6 +146,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [cluster-health](cluster-health.md): What a healthy status proves
 - [dependency-checks](dependency-checks.md): Checking etcd and the archive
+- [plumbing-libraries](plumbing-libraries.md): XML, base64 and UTF-16
 - [runbook](runbook.md): Tested procedures, and work after a restore
 - [access-control](access-control.md): TLS and revocable tokens
 - [node-certificates](node-certificates.md): Which certificates are nodes, and who may claim

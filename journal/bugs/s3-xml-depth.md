@@ -9,5 +9,6 @@ and attribute values.
 
 **Fix.** The check never lowers its count. It allows 3,100 tags that may have children, which are all but those without an attribute
 that the next tag closes. A page of 1,000 objects has about 2,000. A limit of 5,000 overflowed the stack under AddressSanitizer.
+A [parser without recursion](../plumbing-libraries.md) later replaced the check.
 
-**Tests.** `S3Responses.DeepNestingIsRefusedWhereverItsEndTagsAreFalse`, and `AcceptsAFullPageAndTheDeepestPermittedNesting`.
+**Tests.** `S3Responses.DeepNestingIsRefusedWhereverItsEndTagsAreFalse`, and `AcceptsAFullPageAndDeepNesting`.

@@ -1,1 +1,1 @@
-storylog_add_library(json storylog_core)
+storylog_add_library(json storylog_core libcrypto.a)

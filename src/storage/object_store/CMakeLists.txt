@@ -1,1 +1,1 @@
-storylog_add_library(object_store storylog_linux_runtime libssl.a libcrypto.a)
+storylog_add_library(object_store storylog_linux_runtime libpugixml.a libssl.a libcrypto.a)

@@ -1,70 +1,50 @@
 #include "storage/object_store/s3_responses.h"
 
-#include <boost/property_tree/ptree.hpp>
-#include <boost/property_tree/xml_parser.hpp>
+#include <pugixml.hpp>
 
 #include <charconv>
 #include <ctime>
-#include <sstream>
 
 namespace storylog::s3 {
 namespace {
 
-using boost::property_tree::ptree;
-using boost::property_tree::ptree_error;
-
-// The XML parser recurses once per open element, so deep nesting would overflow the stack. Comments and attribute
-// values can hold false end tags, so this bounds the depth by counting the tags that may start an element with
-// children.
-bool exceeds_nesting_limit(std::string_view body) {
-  constexpr size_t kMaxParentCount = 3100;  // A page has at most 1,000 objects, each with up to three of them.
-  size_t parent_count = 0;
-  for (size_t start = body.find('<'); start != std::string_view::npos;) {
-    const size_t end = body.find('>', start);
-    const std::string_view tag = body.substr(start, end - start);
-    start = body.find('<', end);
-    const bool is_closed = tag.ends_with('/') || body.substr(std::min(start, body.size())).starts_with("</");
-    const bool has_attribute = tag.find('=') != std::string_view::npos;
-    if (!tag.starts_with("</") && (!is_closed || has_attribute)) ++parent_count;
-  }
-  return parent_count > kMaxParentCount;
+// A malformed body gives an empty document.
+pugi::xml_document parse_xml(const std::string& body) {
+  pugi::xml_document document;
+  constexpr unsigned kOptions = pugi::parse_default | pugi::parse_ws_pcdata_single;
+  if (!document.load_buffer(body.data(), body.size(), kOptions, pugi::encoding_utf8)) document.reset();
+  return document;
 }
 
-ptree parse_xml(const std::string& body) {
-  if (exceeds_nesting_limit(body)) return {};
-  std::istringstream stream(body);
-  ptree document;
-  read_xml(stream, document);
-  return document;
+std::optional<uint64_t> parse_size(std::string_view text) {
+  uint64_t size_bytes = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), size_bytes);
+  return error == std::errc() && end == text.end() ? std::optional(size_bytes) : std::nullopt;
 }
 
 }  // namespace
 
 std::optional<ListingPage> parse_listing_page(const std::string& body) {
-  try {
-    const ptree document = parse_xml(body);
-    const ptree& result = document.get_child("ListBucketResult");
-    ListingPage page;
-    for (const auto& [name, element] : result) {
-      if (name == "Contents") page.objects.push_back({element.get<std::string>("Key"), element.get<uint64_t>("Size")});
-      if (name == "CommonPrefixes") page.common_prefixes.push_back(element.get<std::string>("Prefix"));
-    }
-    if (!result.get<bool>("IsTruncated")) return page;
-    page.continuation_token = result.get<std::string>("NextContinuationToken");
-    if (page.continuation_token.empty()) return std::nullopt;
-    return page;
-  } catch (const ptree_error&) {
-    return std::nullopt;
+  const pugi::xml_document document = parse_xml(body);
+  const pugi::xml_node result = document.child("ListBucketResult");
+  ListingPage page;
+  for (const pugi::xml_node element : result.children("Contents")) {
+    const std::optional<uint64_t> size_bytes = parse_size(element.child_value("Size"));
+    if (element.child("Key").empty() || !size_bytes) return std::nullopt;
+    page.objects.push_back({element.child_value("Key"), *size_bytes});
   }
+  for (const pugi::xml_node element : result.children("CommonPrefixes")) {
+    if (element.child("Prefix").empty()) return std::nullopt;
+    page.common_prefixes.emplace_back(element.child_value("Prefix"));
+  }
+  const std::string_view is_truncated = result.child_value("IsTruncated");
+  if (is_truncated == "false") return page;
+  page.continuation_token = result.child_value("NextContinuationToken");
+  if (is_truncated != "true" || page.continuation_token.empty()) return std::nullopt;
+  return page;
 }
 
-std::string parse_error_code(const std::string& body) {
-  try {
-    return parse_xml(body).get<std::string>("Error.Code");
-  } catch (const ptree_error&) {
-    return {};
-  }
-}
+std::string parse_error_code(const std::string& body) { return parse_xml(body).child("Error").child_value("Code"); }
 
 std::optional<Timestamp> parse_http_date(const std::string& text) {
   std::tm fields{};

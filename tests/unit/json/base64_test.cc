@@ -13,7 +13,8 @@ TEST(Base64Test, RoundTripsEveryLengthAndByteValue) {
 }
 
 TEST(Base64Test, RejectsMalformedText) {
-  for (const char* text : {"A", "AAA", "A===", "AA=A", "AA==AAAA", "AA A", "AA-_"}) {
+  for (const char* text :
+       {"A", "AAA", "A===", "AA=A", "AA==AAAA", "AA A", "AA-_", "    AAAA", "AAAA\n\n\n\n", "AAAA----"}) {
     EXPECT_FALSE(decode_base64(text)) << text;
   }
 }

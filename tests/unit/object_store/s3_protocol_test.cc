@@ -185,7 +185,7 @@ TEST(S3Responses, DeepNestingIsRefusedWhereverItsEndTagsAreFalse) {
   }
 }
 
-TEST(S3Responses, AcceptsAFullPageAndTheDeepestPermittedNesting) {
+TEST(S3Responses, AcceptsAFullPageAndDeepNesting) {
   std::string body = "<?xml version='1.0'?><ListBucketResult xmlns='x'><IsTruncated>false</IsTruncated>";
   for (int index = 0; index < 1000; ++index) {
     body += "<Contents><Key>a</Key><ETag>\"b\"</ETag><Size>1</Size><Owner><ID>c</ID><Name/></Owner></Contents>";
