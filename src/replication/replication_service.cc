@@ -184,13 +184,13 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     return replica;
   }
 
-  // A spare tests this keeper's address only while the members are too few.
+  // A standby tests this keeper's address only while the members are too few.
   std::vector<NodeEndpoint> list_peers() {
     std::vector<NodeEndpoint> peers;
     for (auto& [partition, replica] : replicas_) {
       const PartitionRecord& record = replica.get_state().key.get_record();
       for (const NodeEndpoint& keeper : list_eligible_keepers(record)) {
-        const bool is_needed = is_home(record, keeper.name) || !has_home_members(record);
+        const bool is_needed = is_assignee(record, keeper.name) || !has_assignee_members(record);
         if (is_needed && keeper.name != context_.node.self.name && !contains_node(peers, keeper.name))
           peers.push_back(keeper);
       }
@@ -210,7 +210,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     host_.set_missing_log_bytes(context_.must_remove_replicas ? poll_missing_log_bytes() : 0);
     context_.wal.set_preallocation(host_.has_disk_space(2 * context_.options.wal_file_bytes));
     if (context_.must_remove_replicas && replicas_.empty()) context_.wal.discard_all_records();
-    if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_spare_files(context_.disk_reserve.used_bytes);
+    if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_standby_files(context_.disk_reserve.used_bytes);
     context_.wal.collect_unreferenced_files();
   }
 
