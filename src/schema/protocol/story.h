@@ -133,6 +133,16 @@ struct HandoffIntent {
   STORYLOG_FIELDS((1, sources), (2, successors))
 };
 
+// No retired story that may have been created below `created_before` was deleted after `deleted_through`.
+struct RetirementBound {
+  Timestamp created_before;
+  Timestamp deleted_through;
+
+  bool operator==(const RetirementBound&) const = default;
+
+  STORYLOG_FIELDS((1, created_before), (2, deleted_through))
+};
+
 // The stored state of the newest story with one path. Only coordinators change it, by compare-and-swap.
 struct StoryRecord {
   static constexpr uint8_t kFormatVersion = 1;
@@ -155,11 +165,15 @@ struct StoryRecord {
   std::optional<Duration> pending_retention;
   // How many `unknown_ranges` directly before the last one had an unaccepted loss at the creation.
   uint64_t earlier_unaccepted_range_count = 0;
+  // With kCreating and kDeleting, the time in the generated id of the registry entry. Zero if a release up to 0.4.0
+  // may append that entry, which then has a caller-chosen id.
+  Timestamp registry_id_time;
+  std::vector<RetirementBound> retirement_bounds;  // Of a registry: one for each end of a lost range, ascending.
 
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
                   (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
                   (15, change_count), (20, unknown_ranges), (21, is_retention_suspended), (30, pending_retention),
-                  (45, earlier_unaccepted_range_count))
+                  (45, earlier_unaccepted_range_count), (230, registry_id_time), (231, retirement_bounds))
 };
 
 // Returns whether the story was created before the loss in `record.unknown_ranges[range_index]` was accepted.
