@@ -14,6 +14,8 @@ namespace storylog {
 struct Credentials {
   std::string ca_file;  // The cluster's CA certificate. The default is STORYLOG_CA_FILE.
   std::string token;    // The default is the content of `token_file`, or else STORYLOG_TOKEN.
+  // If neither is set, nor STORYLOG_TOKEN, the default is STORYLOG_TOKEN_FILE. A running client uses a new token in a
+  // regular file within about a second, and at once if a node refuses the former one.
   std::string token_file;
   // A node's certificate and key give every right without a token. They serve to create the first admin token.
   std::string certificate_file;
@@ -34,6 +36,8 @@ struct TokenDescription {
   std::vector<Grant> grants;
   Timestamp created_at;
   std::optional<Timestamp> revoked_at;
+  std::optional<Timestamp> expires_at;    // In cluster time. If absent, the token is valid until it is revoked.
+  std::optional<Timestamp> last_used_at;  // The last request that a node has received while the token was valid.
 };
 
 struct CreatedToken {

@@ -67,8 +67,10 @@ class Admin {
   Result<UpgradeStatus> finalize_upgrade() const;
 
   // Unlike the other calls, each call has an effect of its own: it creates another token.
-  Result<CreatedToken> create_token(std::string name, std::vector<Grant> grants) const;
-  // Includes revoked tokens.
+  // With a `lifetime`, which must be positive, the token expires after that long, on open connections too.
+  Result<CreatedToken> create_token(std::string name, std::vector<Grant> grants,
+                                    std::optional<Duration> lifetime = {}) const;
+  // Includes revoked and expired tokens.
   Result<std::vector<TokenDescription>> list_tokens() const;
   // Each node that etcd or a coordinator reaches refuses the token about a second later, on open connections too.
   Result<TokenDescription> revoke_token(std::string id) const;

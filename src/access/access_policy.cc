@@ -83,7 +83,7 @@ AccessPolicy::AccessPolicy(RpcServer& server, MetadataStore& metadata) : server_
 }
 
 void AccessPolicy::authorize_request(IncomingRequest&& request) {
-  if (auto valid = request.channel.get_rights()->check_not_revoked(); !valid) {
+  if (auto valid = request.channel.get_rights()->check_validity(); !valid) {
     return request.channel.send_error(valid.error());
   }
   if (const auto rule = rules_.find(request.method); rule != rules_.end()) return rule->second(std::move(request));

@@ -97,7 +97,7 @@ struct FieldTable<Grant> {
 
 template <>
 struct FieldTable<TokenDescription> {
-  STORYLOG_FIELDS((1, id), (2, name), (3, grants), (4, created_at), (5, revoked_at))
+  STORYLOG_FIELDS((1, id), (2, name), (3, grants), (4, created_at), (5, revoked_at), (6, expires_at), (7, last_used_at))
 };
 
 template <>

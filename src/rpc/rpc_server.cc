@@ -16,6 +16,7 @@ std::shared_ptr<ServerConnection> ReplyChannel::start_reply(size_t size_bytes) c
 }
 
 void ReplyChannel::send_error(const Error& error) const {
+  if (error_observer_) (*error_observer_)(error);
   if (const auto connection = start_reply(error.message.size()))
     connection->send_error({.version = frame_version_, .call_id = call_id_}, error);
 }
@@ -77,7 +78,8 @@ Result<Address> RpcServer::listen(const Address& address) {
 }
 
 void RpcServer::register_encoded_handler(MethodId method, const std::type_info& request_type, EncodedHandler handler) {
-  methods_[method] = {std::move(handler), {&request_type}};
+  methods_[method].handler = std::move(handler);
+  methods_[method].statistics = {&request_type};
 }
 
 std::vector<MethodStatistics> RpcServer::list_statistics() const {
@@ -116,16 +118,17 @@ void RpcServer::authorize_request(IncomingRequest&& request) {
 void RpcServer::dispatch_request(IncomingRequest&& request) {
   auto& [method, message, channel] = request;
   const auto found = methods_.find(method);
-  if (found == methods_.end()) {
+  if (found == methods_.end() || !found->second.handler) {
     return channel.send_error(make_error(ErrorCode::kUnavailable,
                                          "node at {} does not serve method={}: it is starting, or has another role",
                                          listener_->get_address(), method));
   }
-  auto& [handler, statistics] = found->second;
+  auto& [handler, statistics, observer] = found->second;
   ++statistics.request_count;
   statistics.request_bytes += message.body.size() + message.attachment.size();
   channel.statistics_ = &statistics;
   channel.dispatch_time_ = runtime_.get_monotonic_time();
+  if (observer) observer(message.body.view(), channel);
   handler(std::move(message), std::move(channel));
 }
 

@@ -63,6 +63,12 @@ class ReplyChannel {
   // Like has_right, and sends the error if it returns false.
   bool require_right(Right right, std::string_view path) const;
 
+  // Makes send_error call `observer`, on this channel and its later copies, even if the connection is gone.
+  using ErrorObserver = std::function<void(const Error&)>;
+  void set_error_observer(ErrorObserver observer) {
+    error_observer_ = std::make_shared<ErrorObserver>(std::move(observer));
+  }
+
  protected:
   void send_encoded(ClusterVersion version, std::string_view body, SharedBytes attachment) const;
 
@@ -78,6 +84,7 @@ class ReplyChannel {
   ClusterVersion frame_version_ = kBaseClusterVersion;
   ClusterVersion max_reply_version_ = std::numeric_limits<ClusterVersion>::max();  // Lower for a relayed request.
   std::shared_ptr<const TokenRights> rights_;
+  std::shared_ptr<const ErrorObserver> error_observer_;
   MethodStatistics* statistics_ = nullptr;  // Outlives the connection.
   MonotonicTime dispatch_time_;
 };
@@ -121,6 +128,12 @@ class RpcServer {
   void authorize_request(IncomingRequest&& request);
   void set_authorizer(RequestHandler authorizer) { authorizer_ = std::move(authorizer); }
 
+  // Calls `observer` for each permitted request of `method`, before its handler, which may be registered later.
+  using RequestObserver = std::function<void(std::string_view body, ReplyChannel& channel)>;
+  void set_request_observer(MethodId method, RequestObserver observer) {
+    methods_[method].observer = std::move(observer);
+  }
+
   // Omits the methods that have had no request.
   std::vector<MethodStatistics> list_statistics() const;
   // Returns the number of open connections of clients, by the newest version that the client supports.
@@ -153,6 +166,7 @@ class RpcServer {
   struct Method {
     EncodedHandler handler;
     MethodStatistics statistics;
+    RequestObserver observer;
   };
 
   void register_encoded_handler(MethodId method, const std::type_info& request_type, EncodedHandler handler);

@@ -33,18 +33,20 @@ TokenRights::TokenRights(const TokenDescription& token)
 bool TokenRights::has_right(Right right, std::optional<std::string_view> chronicle) const {
   const auto entry = chronicle ? chronicle_masks_.find(*chronicle) : chronicle_masks_.end();
   const RightMask mask = cluster_mask_ | (entry == chronicle_masks_.end() ? 0 : entry->second);
-  return !is_revoked_ && (mask & (get_right_bit(right) | get_right_bit(Right::kAdmin))) != 0;
+  return !is_revoked_ && !has_expired_ && (mask & (get_right_bit(right) | get_right_bit(Right::kAdmin))) != 0;
 }
 
 Result<void> TokenRights::check_right(Right right, std::optional<std::string_view> chronicle) const {
   if (has_right(right, chronicle)) return {};
-  if (is_revoked_) return check_not_revoked();
+  if (auto valid = check_validity(); !valid) return valid;
   return make_error(ErrorCode::kPermissionDenied, "{} lacks the {} right for {}", label_, get_right_name(right),
                     chronicle ? fmt::format("chronicle {:?}", *chronicle) : "the cluster");
 }
 
-Result<void> TokenRights::check_not_revoked() const {
+Result<void> TokenRights::check_validity() const {
   if (is_revoked_) return make_error(ErrorCode::kUnauthenticated, "{} was revoked", label_);
+  if (has_expired_)
+    return make_error(ErrorCode::kUnauthenticated, "{} expired at {}", label_, format_timestamp(*token_.expires_at));
   return {};
 }
 

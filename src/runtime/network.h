@@ -80,6 +80,8 @@ class Listener {
   virtual Address get_address() const = 0;
 };
 
+class TokenSource;
+
 class Network {
  public:
   using AcceptHandler = std::function<void(std::unique_ptr<Connection>)>;
@@ -97,6 +99,9 @@ class Network {
 
   // Returns whether accepting a connection takes the peer far more CPU time than answering a request.
   virtual bool has_costly_handshake() const { return false; }
+
+  // Returns the token that a client presents on its connections, or null. It lives as long as the network.
+  virtual TokenSource* get_token_source() const { return nullptr; }
 };
 
 // Returns a network that adds a layer, such as TLS, to the connections of `transport`, which outlives it.

@@ -1,6 +1,7 @@
-// How nodes store tokens, and learn of revocations.
+// How nodes store tokens, learn of revocations, and report uses.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,23 @@ struct AnnounceRevocationRequest {
   std::vector<std::string> ids;  // Of all revoked tokens.
 
   STORYLOG_FIELDS((2, ids))
+};
+
+struct ListTokenUsesReply {
+  std::map<std::string, Timestamp> last_use_times;  // By token id.
+  Timestamp time;                                   // The node's cluster time, for the next request's `since`.
+
+  STORYLOG_FIELDS((1, last_use_times), (2, time))
+};
+
+// From a coordinator to a node of any role, which knows the uses since its start.
+struct ListTokenUsesRequest {
+  static constexpr MethodId kMethod = 380;
+  using Reply = ListTokenUsesReply;
+
+  Timestamp since;  // Omits the tokens whose last use is earlier.
+
+  STORYLOG_FIELDS((1, since))
 };
 
 }  // namespace storylog

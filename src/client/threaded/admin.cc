@@ -149,10 +149,12 @@ Result<void> Admin::accept_story_loss(std::string path, std::vector<std::string>
   });
 }
 
-Result<CreatedToken> Admin::create_token(std::string name, std::vector<Grant> grants) const {
+Result<CreatedToken> Admin::create_token(std::string name, std::vector<Grant> grants,
+                                         std::optional<Duration> lifetime) const {
   std::string token = generate_token();
   Result<TokenDescription> description = call_coordinator(
-      *thread_, CreateTokenRequest{compute_token_digest(token), std::move(name), std::move(grants)}, timeout_);
+      *thread_, CreateTokenRequest{compute_token_digest(token), std::move(name), std::move(grants), lifetime},
+      timeout_);
   if (!description) return description.error();
   return CreatedToken{std::move(token), std::move(*description)};
 }

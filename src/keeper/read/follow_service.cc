@@ -81,7 +81,7 @@ void FollowService::send_updates(uint64_t stream_id) {
   if (now >= deadline || !stream.channel.is_connected())
     return end_stream(stream_id, Error{ErrorCode::kUnavailable, "the stream has timed out"});
   if (const TokenRights* rights = stream.channel.get_rights()) {
-    if (const Result<void> valid = rights->check_not_revoked(); !valid) return end_stream(stream_id, valid.error());
+    if (const Result<void> valid = rights->check_validity(); !valid) return end_stream(stream_id, valid.error());
   }
 
   if (!stream.credit.empty()) {

@@ -1,6 +1,7 @@
 // The presentation and the management of tokens.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -10,7 +11,7 @@
 
 namespace storylog {
 
-// One-way. A client sends it first on each TLS connection.
+// One-way. A client sends it first on each TLS connection, and again to replace the token.
 struct TokenNotice {
   static constexpr MethodId kMethod = 18;
 
@@ -27,8 +28,9 @@ struct CreateTokenRequest {
   std::string digest;
   std::string name;
   std::vector<Grant> grants;
+  std::optional<Duration> lifetime;  // If absent, the token does not expire.
 
-  STORYLOG_FIELDS((1, digest), (2, name), (3, grants))
+  STORYLOG_FIELDS((1, digest), (2, name), (3, grants), (4, lifetime))
 };
 
 struct ListTokensReply {

@@ -103,12 +103,12 @@ TEST_F(EtcdLoad, CachedTokenCausesNoReadUntilItIsRevoked) {
   simulator_.run_for(1min);
   const std::string revocation_key(kLastRevocationKey);
   EXPECT_EQ(metadata.get_traffic().at(revocation_key).read_count, 1);
-  ASSERT_TRUE(rights->check_not_revoked());
+  ASSERT_TRUE(rights->check_validity());
 
   metadata.break_watches();
   record.description.revoked_at = simulator_.get_time();
   metadata.commit_transaction({.writes = {{key, serialize_versioned(record)}, {revocation_key, ""}}});
-  EXPECT_TRUE(simulator_.run_until([&] { return !rights->check_not_revoked(); }, 2s));
+  EXPECT_TRUE(simulator_.run_until([&] { return !rights->check_validity(); }, 2s));
 }
 
 }  // namespace
