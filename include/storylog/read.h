@@ -55,6 +55,15 @@ struct FollowOptions {
   std::vector<std::string> fields;
 };
 
+// When a follow with the default start began. Its cursors keep that, so that a resumed follow omits what had been
+// deleted or had expired by then. Both times are the epoch in any other read.
+struct FollowOrigin {
+  Timestamp deleted_through;
+  Timestamp running_time_end;  // The retentions had been applied at least until this time.
+
+  bool operator==(const FollowOrigin&) const = default;
+};
+
 // A stored event. The batch that holds it owns the viewed bytes.
 struct Event {
   Timestamp timestamp;
@@ -65,11 +74,12 @@ struct Event {
   std::string_view payload;
   bool provisional = false;  // At or above the verdict's complete_through, so other events may still precede it.
   std::optional<Timestamp> occurred_at;  // See NewEvent. Absent in the events of claims, and of releases before 0.5.0.
+  FollowOrigin follow_origin{};          // For make_cursor.
 };
 
 // Returns a cursor that resumes directly after a final event.
 std::string make_cursor(const Event& event);
-// Returns a cursor that resumes at a reported complete_through.
+// Returns a cursor that is equivalent to `start` = `complete_through`. EventBatch::cursor also keeps the default start.
 std::string make_cursor(Timestamp complete_through);
 
 // Consecutive events of a read. Copies share the bytes, and may be passed between threads.

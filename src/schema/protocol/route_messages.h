@@ -32,14 +32,17 @@ struct GetShardsReply {
   STORYLOG_FIELDS((1, story), (2, shards))
 };
 
-// Any keeper answers from the metadata store, with kNotFound unless `path` names an active story or registry.
+// Any keeper answers from the metadata store, with kNotFound unless `path` names an active story or registry. If the
+// store does not answer, it collects the open shards of `story` from the other keepers.
 struct GetShardsRequest {
   static constexpr MethodId kMethod = 69;
   using Reply = GetShardsReply;
 
   std::string path;
+  StoryId story;          // The one that the client knows by this path.
+  bool is_local = false;  // The keeper replies with its own open shards of `story`, which may cover only some hashes.
 
-  STORYLOG_FIELDS((1, path))
+  STORYLOG_FIELDS((1, path), (225, story), (226, is_local))
 };
 
 // Validates the path of a GetShardsRequest or a ResolveStoryRequest.

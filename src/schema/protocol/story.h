@@ -109,9 +109,10 @@ struct StoryLayout {
   std::vector<TimeRange> cluster_unknown_ranges;
   std::optional<Duration> retention;  // Absent if events never expire.
   uint64_t change_count = 0;          // Of the StoryRecord.
+  Timestamp running_time_end;         // Of the RunningTime from which `expired_through` was computed.
 
   STORYLOG_FIELDS((1, story), (2, shards), (3, routes), (4, expired_through), (5, mergers), (20, unknown_ranges),
-                  (21, cluster_unknown_ranges), (30, retention), (31, change_count))
+                  (21, cluster_unknown_ranges), (30, retention), (31, change_count), (225, running_time_end))
 };
 
 // A story passes through these states in order.
@@ -165,6 +166,9 @@ struct StoryRecord {
   std::optional<Duration> pending_retention;
   // How many `unknown_ranges` directly before the last one had an unaccepted loss at the creation.
   uint64_t earlier_unaccepted_range_count = 0;
+  // RunningTime::end and `expired_through` at the last change of `retention`. The epoch if none is recorded.
+  Timestamp retention_changed_at;
+  Timestamp cutoff_at_retention_change;
   // With kCreating and kDeleting, the time in the generated id of the registry entry. Zero if a release up to 0.4.0
   // may append that entry, which then has a caller-chosen id.
   Timestamp registry_id_time;
@@ -173,7 +177,8 @@ struct StoryRecord {
   STORYLOG_FIELDS((1, story), (2, state), (3, shards), (4, retention), (5, expired_through), (6, deleted_at),
                   (7, handoffs), (8, target_shard_count), (9, min_shard_count), (10, is_shard_count_pinned),
                   (15, change_count), (20, unknown_ranges), (21, is_retention_suspended), (30, pending_retention),
-                  (45, earlier_unaccepted_range_count), (230, registry_id_time), (231, retirement_bounds))
+                  (45, earlier_unaccepted_range_count), (225, retention_changed_at), (226, cutoff_at_retention_change),
+                  (230, registry_id_time), (231, retirement_bounds))
 };
 
 // Returns whether the story was created before the loss in `record.unknown_ranges[range_index]` was accepted.
