@@ -210,7 +210,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     host_.set_missing_log_bytes(context_.must_remove_replicas ? poll_missing_log_bytes() : 0);
     context_.wal.set_preallocation(host_.has_disk_space(2 * context_.options.wal_file_bytes));
     if (context_.must_remove_replicas && replicas_.empty()) context_.wal.discard_all_records();
-    if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_standby_files(context_.disk_reserve.used_bytes);
+    if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_spare_files(context_.disk_reserve.used_bytes);
     context_.wal.collect_unreferenced_files();
   }
 
