@@ -30,6 +30,7 @@ struct RunningTime {
   Timestamp end;
   std::vector<TimeGap> gaps;  // Sorted, disjoint and not above `end`.
   IncarnationId writer;       // Of the coordinator that has added the last step.
+  Timestamp legacy_end;       // A release before 0.5.0 ran the cluster at least until then. The epoch if none did.
 
   // Returns the latest time whose age is `duration`, or the epoch if there is none.
   Timestamp subtract_duration(Duration duration) const;
@@ -38,7 +39,7 @@ struct RunningTime {
   void add_run(Timestamp new_end);
   void add_gap(Timestamp new_end);
 
-  STORYLOG_FIELDS((1, end), (2, gaps), (70, writer))
+  STORYLOG_FIELDS((1, end), (2, gaps), (70, writer), (205, legacy_end))
 };
 
 }  // namespace storylog

@@ -65,11 +65,20 @@ struct ShardRecord {
   // log it, so it does not cover the ids up to get_unknown_id_lead_through().
   Duration max_id_lead{};
   Timestamp unknown_id_lead_through;
+  // While `claims` is absent: no claim whose lease is paused has a lower ClaimRecord::get_retention_start. The mergers
+  // keep the events from this time on, and the full load reads them even if they have expired.
+  Timestamp paused_leases_from;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
   bool is_deleted() const { return has_ended() && successors.empty(); }
   bool has_open_claims() const { return !has_ended() && claims && claims->open_from; }
+  Timestamp get_paused_leases_from() const { return claims ? claims->expired_through : paused_leases_from; }
+  // Makes the story's claims need a full load.
+  void remove_claim_summary() {
+    paused_leases_from = get_paused_leases_from();
+    claims.reset();
+  }
   bool has_unpublished_events() const { return get_event_end() > trimmed_through; }
 
   // Returns the latest time that must be published before the log is deleted, or the epoch. A registration stands for
@@ -114,7 +123,8 @@ struct ShardRecord {
                   (11, predecessors), (12, successors), (13, highest_future_id_time), (14, ids_expired_through),
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
-                  (27, loss_accepted_at), (100, claims), (110, max_id_lead), (111, unknown_id_lead_through))
+                  (27, loss_accepted_at), (100, claims), (110, max_id_lead), (111, unknown_id_lead_through),
+                  (205, paused_leases_from))
 };
 
 }  // namespace storylog::keeper

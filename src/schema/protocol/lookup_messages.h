@@ -42,8 +42,9 @@ struct StoryStatus {
   bool is_deleted = false;    // Final: all of the story's data may be discarded.
   Timestamp expired_through;  // Events below it have outlived the retention.
   std::optional<Duration> retention;
+  Timestamp legacy_end;  // See RunningTime.
 
-  STORYLOG_FIELDS((1, story), (2, is_deleted), (3, expired_through), (4, retention))
+  STORYLOG_FIELDS((1, story), (2, is_deleted), (3, expired_through), (4, retention), (205, legacy_end))
 };
 
 struct GetStoryReply {

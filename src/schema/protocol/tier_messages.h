@@ -78,8 +78,9 @@ struct TierWatermarks {
   Timestamp merged_through;    // Every event below it is in the merged tier or the archive.
   Timestamp archived_through;  // Every event below it is in the archive. The epoch if no archive is configured.
   EventTotals totals;          // Of the retained events below `merged_through`.
+  Timestamp deleted_through;   // The expired events below it may have been deleted.
 
-  STORYLOG_FIELDS((1, merged_through), (2, archived_through), (10, totals))
+  STORYLOG_FIELDS((1, merged_through), (2, archived_through), (10, totals), (205, deleted_through))
 };
 
 // The watermarks include the closed range without events that follows an idle story's last segment.
