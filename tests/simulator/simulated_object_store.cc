@@ -12,7 +12,7 @@ std::vector<ObjectStore::Probe> SimulatedObjectStore::make_probes(const std::str
 
 Result<void> SimulatedObjectStore::put_object(const std::string& key, std::string_view content) {
   if (Result<void> sent = transmit_message(); !sent) return sent;
-  if (is_full_) return Error{ErrorCode::kUnavailable, "no space left on device"};
+  if (is_full_ || content.size() > max_object_bytes_) return Error{ErrorCode::kUnavailable, "no space left on device"};
   unsynced_keys_.insert(key);
   unreadable_keys_.erase(key);
   std::set<uint64_t>& hashes = original_hashes_[key];

@@ -25,6 +25,8 @@ class SimulatedObjectStore final : public ObjectStore {
   void set_error_probability(double probability) { error_probability_ = probability; }
   // While it is set, every put fails.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // The put of a larger object fails, as in a nearly full store.
+  void set_max_object_bytes(size_t size_bytes) { max_object_bytes_ = size_bytes; }
   // Makes the puts so far durable. Until then, reads succeed from the server's page cache.
   void write_back() { unsynced_keys_.clear(); }
   // Each object that was put since write_back vanishes, is truncated, gets a hole of zeros, or survives.
@@ -44,6 +46,7 @@ class SimulatedObjectStore final : public ObjectStore {
   SeededRandom& random_;
   double error_probability_ = 0;
   bool is_full_ = false;
+  size_t max_object_bytes_ = SIZE_MAX;
   size_t listing_count_ = 0;
   size_t read_count_ = 0;
   uint64_t read_bytes_ = 0;

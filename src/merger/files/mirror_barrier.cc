@@ -6,8 +6,14 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kProbeBytes = 4 * kMiB;  // A smaller probe could fit where the mirror's next object does not.
 constexpr int kMinRefusedProbeCount = 8;
+
+// A probe must not fit where the mirror's next object does not. That can be a snapshot, which may have grown.
+uint64_t compute_probe_size(const std::vector<ObjectInfo>& mirror_objects) {
+  uint64_t size_bytes = 4 * kMiB;
+  for (const ObjectInfo& object : mirror_objects) size_bytes = std::max(size_bytes, 2 * object.size_bytes);
+  return size_bytes;
+}
 
 }  // namespace
 
@@ -70,6 +76,7 @@ void MirrorBarrier::release_waiters() {
       last_write_time_ = now;
       refused_probe_count_ = 0;
     }
+    const uint64_t probe_bytes = compute_probe_size(*listing);
     Waiters deletions;
     for (auto& [position, waiter] : extract_mirrored(waiters_, mirrored_position_))
       waiter.is_deletion ? void(deletions.emplace(position, std::move(waiter))) : waiter.task();
@@ -77,7 +84,7 @@ void MirrorBarrier::release_waiters() {
     const bool is_deletion_stalled =
         now - last_write_time_ >= context_.options.archive_grace &&
         std::ranges::any_of(waiters_, [](auto& entry) { return entry.second.is_deletion; });
-    is_deletion_stalled ? probe_free_space() : schedule_poll();
+    is_deletion_stalled ? probe_free_space(probe_bytes) : schedule_poll();
   });
 }
 
@@ -104,9 +111,10 @@ void MirrorBarrier::confirm_after_grace_period(Listing listing, Waiters deletion
 }
 
 // Stores report a lack of space in many ways, so an archive counts as full if it lists objects but refuses every put.
-void MirrorBarrier::probe_free_space() {
-  const auto put_probe = [key = fmt::format("probes/{:016x}-space", context_.self.disk)](ObjectStore& store) {
-    Result<void> stored = store.put_object(key, std::string(kProbeBytes, '\0'));
+void MirrorBarrier::probe_free_space(uint64_t size_bytes) {
+  const auto put_probe = [size_bytes,
+                          key = fmt::format("probes/{:016x}-space", context_.self.disk)](ObjectStore& store) {
+    Result<void> stored = store.put_object(key, std::string(size_bytes, '\0'));
     std::ignore = store.delete_object(key);
     return stored;
   };

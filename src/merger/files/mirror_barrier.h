@@ -39,7 +39,7 @@ class MirrorBarrier {
   void assign_positions();
   void release_waiters();
   void confirm_after_grace_period(Listing listing, Waiters deletions);
-  void probe_free_space();
+  void probe_free_space(uint64_t size_bytes);
 
   const MergerContext& context_;
   Archive& archive_;
