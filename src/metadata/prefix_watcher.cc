@@ -18,11 +18,11 @@ PrefixWatcher::PrefixWatcher(Runtime& runtime, MetadataStore& store, std::string
 }
 
 void PrefixWatcher::list_keys() {
-  store_.list_keys(prefix_, scope_.bind([this](const Result<KeyListing>& listing) {
+  store_.list_keys(prefix_, scope_.bind([this](Result<KeyListing> listing) {
     if (!listing) return schedule_restart(listing.error());
     revision_ = listing->revision;
     watch_keys();
-    handlers_.on_listing(*listing);
+    handlers_.on_listing(std::move(*listing));
   }));
 }
 

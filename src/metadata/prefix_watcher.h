@@ -15,7 +15,7 @@ namespace storylog {
 class PrefixWatcher {
  public:
   struct Handlers {
-    std::function<void(const KeyListing&)> on_listing;  // Replaces everything that was reported before.
+    std::function<void(KeyListing)> on_listing;  // Replaces everything that was reported before.
     std::function<void(const std::vector<KeyChange>&)> on_changes;
   };
 
