@@ -147,6 +147,7 @@ Someone other than its author read each of the first three changes.
 | `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Reviewed. It still fails unless a listing outlives its first revision, and then requires every key at one revision |
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
 | The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
+| `test_handled_interrupt_shortens_no_later_close` and `test_sigint_bounds_the_close_of_an_asyncio_writer` have no expected failures | Stricter. The first has one more case, and its former expected failure waits 3 s like the others |
 | The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |

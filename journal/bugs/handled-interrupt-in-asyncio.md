@@ -16,16 +16,18 @@
 
 Neither change depends on the cluster's state or the story's settings, and neither affects a program that gets no `SIGINT`.
 
-## Open
+## asyncio did not show which `CancelledError` was due to the signal
 
-asyncio does not show which `CancelledError` is due to the signal.
+- **Symptoms.** If a task replaced the cancellation with `sys.exit`, `close` waited for the writer's timeout. After a handled Ctrl-C, an older client took a later
+  cancellation for that Ctrl-C, and failed its events after 1 s.
+- **Fix.** `connect` makes the runner's handler cancel the main task with a message. That `CancelledError` then counts like a `KeyboardInterrupt`, in the whole context
+  of an exception. `TaskGroup` and `wait_for` cancel other tasks without the message, so a cancellation without it counts while some task holds the marked one, or after that has ended the main task.
+- **Cost.** It uses the private `Runner._on_sigint`, as the earlier rule used `_interrupt_count`. If another cancellation reaches the main task in the same iteration of the loop, the message
+  can be lost, and `close` waits for the events. A task that keeps the marked exception in a variable counts as handling it.
+- **Tests.** The two above, `test_close_in_another_task_is_bounded_only_while_sigint_propagates` and `test_sigint_is_recognized_in_a_later_run_of_a_runner`.
 
-- If a task replaces the cancellation with `sys.exit` or another exception, `close` waits for the events. That case of the second test is expected to fail.
-- As in 0.3.0, after a handled Ctrl-C, an older client can take a later cancellation for that Ctrl-C. It then closes after 1 s, and reports the failed events.
-  That case of the first test is expected to fail.
-
-Two rules were considered and not built. Accepting a `SystemExit` with a `CancelledError` in its context would again fail the events of a program that calls `sys.exit(0)`
+Replacing the handler was rejected, because the runner then does not restore the default one. Three rules without a mark were rejected too. Accepting a `SystemExit` with a `CancelledError` in its context would again fail the events of a program that calls `sys.exit(0)`
 after a handled Ctrl-C. Comparing `Task.cancelling()` with the interrupt count would miss a real Ctrl-C whenever something else cancels the main task too.
 
-A third rule would count a Ctrl-C as handled once the main task uses the client without a `CancelledError` in `sys.exc_info()`. An experiment with Python 3.11 refuted it:
+The third rule would count a Ctrl-C as handled once the main task uses the client without a `CancelledError` in `sys.exc_info()`. An experiment with Python 3.11 refuted it:
 after a real `SIGINT`, a coroutine that a `finally` block awaits sees no exception there once it has caught the error of a future. Its `close` would wait for the writer's timeout.

@@ -13,6 +13,7 @@ from dataclasses import dataclass
 
 from . import _native
 from ._arguments import Duration, convert_optional_duration
+from ._interrupts import is_interrupt
 from .errors import InvalidArgumentError, StorylogError
 
 FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS = 1
@@ -26,17 +27,6 @@ class Credentials:
     ca_file: FilePath | None
     token: str | None
     token_file: FilePath | None
-
-
-def is_interrupt(exception: BaseException | None) -> bool:
-    """Return whether `exception` is a KeyboardInterrupt, or was raised while one was being handled."""
-    visited_ids = set()  # A program can assign a cyclic __context__.
-    while exception is not None and id(exception) not in visited_ids:
-        if isinstance(exception, KeyboardInterrupt):
-            return True
-        visited_ids.add(id(exception))
-        exception = exception.__context__
-    return False
 
 
 def make_absolute(path: FilePath) -> str:

@@ -3,29 +3,14 @@
 import asyncio
 import itertools
 import os
-import signal
 from collections.abc import Callable
 from typing import Any, Concatenate, ParamSpec
 
-from . import _native
-from ._connection import Connection, is_interrupt
+from . import _interrupts, _native
+from ._connection import Connection
 from .errors import UnavailableError
 
 _Parameters = ParamSpec("_Parameters")
-
-
-def _is_cancelled_by_sigint() -> bool:
-    """Return whether asyncio.run has cancelled the main task for a SIGINT, and that task has not called `uncancel`."""
-    # From Python 3.11 on, a method of asyncio.Runner handles the first SIGINT and cancels the main task. The other
-    # tasks are cancelled while KeyboardInterrupt propagates.
-    main_task = getattr(signal.getsignal(signal.SIGINT), "keywords", {}).get("main_task")
-    return _get_interrupt_count() > 0 and main_task is not None and main_task.cancelling() > 0
-
-
-def _get_interrupt_count() -> int:
-    """Return how many SIGINTs the current asyncio.run has received. Handling one does not lower the count."""
-    runner = getattr(getattr(signal.getsignal(signal.SIGINT), "func", None), "__self__", None)
-    return getattr(runner, "_interrupt_count", 0)
 
 
 class Dispatcher:
@@ -38,13 +23,15 @@ class Dispatcher:
         self._queue = _native.CompletionQueue()
         self._tokens = itertools.count()
         self._futures: dict[int, asyncio.Future[Any]] = {}
-        self._is_created_after_sigint = _get_interrupt_count() > 0
+        self._earlier_interrupt = _interrupts.get_last_message()
+        _interrupts.mark_runner_interrupts()
 
     def is_interrupt(self, exception: BaseException | None) -> bool:
         """Return whether `exception` is due to Ctrl-C, which asyncio.run turns into a cancellation."""
-        # A CancelledError in the context proves nothing: the TimeoutError of asyncio.wait_for has one too.
-        may_be_sigint = isinstance(exception, asyncio.CancelledError) and not self._is_created_after_sigint
-        return (may_be_sigint and _is_cancelled_by_sigint()) or is_interrupt(exception)
+        if _interrupts.is_interrupt(exception, self._earlier_interrupt):
+            return True
+        is_cancellation = isinstance(exception, asyncio.CancelledError)
+        return is_cancellation and _interrupts.is_interrupt_propagating(self._earlier_interrupt)
 
     def start_operation(
         self,

@@ -19,7 +19,8 @@ from ._arguments import (
     convert_event,
     convert_text_list,
 )
-from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath, is_interrupt
+from ._connection import FLUSH_TIMEOUT_AFTER_INTERRUPT_SECONDS, Connection, Credentials, FilePath
+from ._interrupts import is_interrupt
 from ._reading import (
     BaseEventSource,
     BufferedStream,

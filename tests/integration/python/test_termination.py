@@ -265,12 +265,11 @@ requires_runner = pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio
         ("pass", "raise TimeoutError from cancellation"),
         ("task.uncancel()", "raise"),
         ("client = await storylog.aio.connect()", "raise"),
-        pytest.param("pass", "raise", marks=pytest.mark.xfail(reason="taken for the Ctrl-C", raises=AssertionError)),
+        ("pass", "raise"),
+        ("pass", "task.cancel(); await asyncio.sleep(0)"),
     ],
 )
 def test_handled_interrupt_shortens_no_later_close(cluster, signal_keepers, start_script, handler, last_statement):
-    # A stalled process must not make the expected failure pass.
-    delay_seconds = 20 if (handler, last_statement) == ("pass", "raise") else 3
     source = f"""
         import asyncio, signal, sys, storylog
 
@@ -286,7 +285,7 @@ def test_handled_interrupt_shortens_no_later_close(cluster, signal_keepers, star
                 writer = client.story("lab/run").writer()
                 input("connected\\n")
                 await writer.append("")
-                asyncio.get_running_loop().call_later({delay_seconds}, print, "waiting")
+                asyncio.get_running_loop().call_later(3, print, "waiting")
                 try:
                     raise asyncio.CancelledError
                 except asyncio.CancelledError as cancellation:
@@ -306,18 +305,7 @@ def test_handled_interrupt_shortens_no_later_close(cluster, signal_keepers, star
 
 
 @requires_runner
-@pytest.mark.parametrize(
-    "handler",
-    [
-        "raise",
-        pytest.param(
-            "sys.exit(130)",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="SystemExit does not show that SIGINT cancelled the task"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("handler", ["raise", "sys.exit(130)"])
 def test_sigint_bounds_the_close_of_an_asyncio_writer(cluster, signal_keepers, start_script, handler):
     source = f"""
         import asyncio, signal, sys, storylog
@@ -346,6 +334,97 @@ def test_sigint_bounds_the_close_of_an_asyncio_writer(cluster, signal_keepers, s
     assert select.select([process.stdout], [], [], 90)[0]  # The writer's own timeout is 120 s.
     assert process.stdout.readline() == ""
     assert process.wait(60) != 0
+    assert "a buffered append failed" in process.stderr.read()
+
+
+@requires_runner
+@pytest.mark.parametrize(
+    ("supervisor", "is_interrupted"),
+    [
+        ("run_task_group", True),
+        ("run_nested_task_group", True),
+        ("run_with_timeout", True),
+        ("cancel_without_waiting", True),
+        ("cancel_after_handling", False),
+    ],
+)
+def test_close_in_another_task_is_bounded_only_while_sigint_propagates(
+    cluster, signal_keepers, start_script, supervisor, is_interrupted
+):
+    source = f"""
+        import asyncio, contextlib, signal, storylog
+
+        async def run_writer():
+            async with storylog.aio.connect() as client:
+                writer = client.story("lab/run").writer()
+                input("connected\\n")
+                await writer.append("")
+                asyncio.get_running_loop().call_later({20 if is_interrupted else 3}, print, "waiting")
+                asyncio.get_running_loop().call_soon(signal.raise_signal, signal.SIGINT)
+                await asyncio.Event().wait()
+
+        async def run_task_group():
+            async with asyncio.TaskGroup() as group:
+                group.create_task(run_writer())
+                await asyncio.Event().wait()
+
+        async def run_nested_task_group():
+            await asyncio.gather(run_task_group())
+
+        async def run_with_timeout():
+            await asyncio.wait_for(run_writer(), 300)
+
+        async def cancel_without_waiting():
+            task = asyncio.create_task(run_writer())
+            try:
+                await asyncio.Event().wait()
+            finally:
+                task.cancel()
+
+        async def cancel_after_handling():
+            task = asyncio.create_task(run_writer())
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.Event().wait()
+            task.cancel()
+            await asyncio.wait([task])
+
+        asyncio.run({supervisor}())
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert process.stdout.readline() == ("" if is_interrupted else "waiting\n")
+    signal_keepers(signal.SIGCONT)
+    assert process.wait(120) == (-signal.SIGINT if is_interrupted else 0)
+    assert ("a buffered append failed" in process.stderr.read()) == is_interrupted
+
+
+@requires_runner
+def test_sigint_is_recognized_in_a_later_run_of_a_runner(cluster, signal_keepers, start_script):
+    source = """
+        import asyncio, signal, storylog
+
+        async def connect():
+            return await storylog.aio.connect()
+
+        async def run_writer(client):
+            async with client:
+                input("connected\\n")
+                await client.story("lab/run").writer().append("")
+                signal.raise_signal(signal.SIGINT)
+                await asyncio.Event().wait()
+
+        with asyncio.Runner() as runner:
+            client = runner.run(connect())
+            assert signal.getsignal(signal.SIGINT) is signal.default_int_handler
+            runner.run(run_writer(client))
+    """
+    process = start_script(source, cluster)
+    assert process.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    print(file=process.stdin, flush=True)
+    assert process.wait(60) == -signal.SIGINT  # The writer's own timeout is 120 s.
     assert "a buffered append failed" in process.stderr.read()
 
 
