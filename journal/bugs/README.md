@@ -11,7 +11,6 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
 ## Expiry and id reuse
 
@@ -97,6 +96,7 @@ The client keeps durable queues in directories that other processes change.
 - [spool-full-disk-refusal](spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
 - [spool-header-damage](spool-header-damage.md): A damaged spool header blocked all events of its log
 - [spool-lost-end](spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
+- [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool did not batch a run with both forms of id on a split story
 - [spool-recreated-story](spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
 - [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refused events that it had never sent
@@ -375,5 +375,5 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stuck-handoff-status](stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
-- [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Remaining cases of the redesigns, found by reading the code
+- [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Suspicions that no tester has confirmed
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token

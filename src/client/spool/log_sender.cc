@@ -23,6 +23,15 @@ void truncate_chunk(SpoolChunk& chunk, uint64_t end_offset) {
   chunk.events.erase(first_removed, chunk.events.end());
 }
 
+// Returns a new id whose routing hash is so close to that of `other` that a split almost never separates them.
+WriterId generate_adjacent_writer_id(Runtime& runtime, WriterId other) {
+  constexpr int kIgnoredBitCount = 16;
+  const RoutingHash prefix = compute_writer_hash(other) >> kIgnoredBitCount;
+  WriterId writer{runtime.generate_random()};
+  while (!writer || compute_writer_hash(writer) >> kIgnoredBitCount != prefix) ++writer.value;
+  return writer;
+}
+
 }  // namespace
 
 LogSender::LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer,
@@ -53,6 +62,7 @@ void LogSender::send_events() {
     if (!chunks_.empty() && writer_->holds_events()) return;  // A held event would count as attempted.
     Result<SpoolChunk> chunk = log_.read_chunk(read_offset_, send_limit);
     if (!chunk) return schedule_retry(chunk.error());
+    if (!align_writer(*chunk)) return;
     if (chunk->damaged_bytes > 0) {
       observer_.handle_skipped_data(make_error(
           ErrorCode::kDataLoss, "{} bytes after offset {} of {} are damaged or missing; see the *.damaged files",
@@ -69,8 +79,28 @@ void LogSender::flush_events() {
   if (writer_) writer_->flush_events();
 }
 
+// On a split story, a generated id is routed by the writer that it names, and a caller-chosen one by its sender. If
+// those have different shards, each change between the two forms costs a run one round trip.
+bool LogSender::align_writer(const SpoolChunk& chunk) {
+  if (writer_ && is_writer_aligned_) return true;
+  for (const SpooledEvent& event : chunk.events) {
+    if (!is_generated_id(event.view.operation_id)) {
+      has_chosen_id_ = true;
+    } else if (!id_generator_) {
+      id_generator_ = parse_generated_id(event.view.operation_id).value().writer;
+    }
+  }
+  if (!has_chosen_id_ || !id_generator_) return true;
+  if (!chunks_.empty()) return false;
+  writer_.reset();
+  is_writer_aligned_ = true;
+  return true;
+}
+
 void LogSender::send_chunk(SpoolChunk chunk) {
   if (!writer_) {
+    const WriterId writer_id =
+        is_writer_aligned_ ? generate_adjacent_writer_id(session_.get_runtime(), id_generator_.value()) : WriterId();
     const StoryWriterOptions options{.timeout = kAttemptTimeout,
                                      .waits_for_tick = true,
                                      .shares_deadline = true,
@@ -78,7 +108,8 @@ void LogSender::send_chunk(SpoolChunk chunk) {
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,
                                      .accept_attempt = [this](Timestamp stamp) { return accept_attempt(stamp); },
-                                     .claim = log_.get_claim()};
+                                     .claim = log_.get_claim(),
+                                     .writer_id = writer_id};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
   }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});

@@ -51,6 +51,8 @@ class LogSender {
   };
 
   uint64_t get_send_limit() const;
+  // Returns false if `chunk` needs a new writer, which must wait for the results of the earlier chunks.
+  bool align_writer(const SpoolChunk& chunk);
   void send_chunk(SpoolChunk chunk);
   bool accept_attempt(Timestamp lowest_stamp);
   uint64_t find_attempted_offset() const;
@@ -72,7 +74,10 @@ class LogSender {
   uint64_t read_offset_;
   AttemptedRange retry_range_;  // Before `writer_` was created.
   const std::unique_ptr<Timer> retry_timer_;
-  bool has_result_ = false;  // `writer_` has obtained a final result.
+  std::optional<WriterId> id_generator_;  // The writer in the first generated id that was read.
+  bool has_chosen_id_ = false;            // A caller-chosen id was read.
+  bool is_writer_aligned_ = false;        // `writer_` routes caller-chosen ids like those of `id_generator_`.
+  bool has_result_ = false;               // `writer_` has obtained a final result.
   bool has_story_changed_ = false;
   bool is_report_scheduled_ = false;
   bool is_syncing_ = false;

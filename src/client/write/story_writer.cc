@@ -49,7 +49,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
         runtime_(session.get_runtime()),
         story_path_(std::move(story_path)),
         options_(std::move(options)),
-        writer_id_{runtime_.generate_random()},
+        writer_id_(options_.writer_id ? options_.writer_id : WriterId{runtime_.generate_random()}),
         queue_({options_.is_ordered, options_.shares_deadline ? std::optional(options_.timeout) : std::nullopt,
                 options_.should_stop, writer_id_}),
         step_timer_(runtime_.create_timer()) {

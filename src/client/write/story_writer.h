@@ -37,6 +37,7 @@ struct StoryWriterOptions {
   // request waits for a later call of flush_events. It must not use the writer.
   std::function<bool(Timestamp lowest_stamp)> accept_attempt;
   std::optional<ClaimHolder> claim{};  // See WriterOptions.
+  WriterId writer_id{};                // Random unless it is set. No other writer may have had it.
 };
 
 // Appends to one story, creating it if needed: batches, pipelines, and retries across failovers and handoffs. It does

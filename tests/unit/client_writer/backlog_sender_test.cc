@@ -94,6 +94,33 @@ TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSe
   EXPECT_TRUE(requests.back().retry_horizons.empty());
 }
 
+// The parameter is the number of events that are in flight when the log gets its first generated id.
+struct MixedIdTest : BacklogSenderTest, ::testing::WithParamInterface<uint32_t> {};
+
+TEST_P(MixedIdTest, BatchesBothFormsOfIdOnASplitStory) {
+  constexpr uint32_t kEventCount = 300;
+  coordinator->resume();
+  routes_by_writer = true;
+  reshard_story(64);
+  SpoolLog log(directory.get_path(), kStoryPath, 0);
+  LogSender log_sender(session, *sync_pool, log, *this);
+  std::vector<std::string> operation_ids;
+  for (uint32_t index = 0; index < kEventCount; ++index) {
+    if (index == GetParam()) log_sender.flush_events();
+    const bool is_generated = index >= GetParam() && index % 2 == 0;
+    operation_ids.push_back(is_generated ? format_generated_id({get_cluster_time(), WriterId{7}, index})
+                                         : fmt::format("chosen-{}", index));
+    ASSERT_TRUE(log.append_event({kUnstamped, operation_ids.back(), "", "run", "payload"}));
+  }
+  log_sender.flush_events();
+  ASSERT_TRUE(simulator.run_until([&] { return log.get_unsent_bytes() == 0; }));
+  ASSERT_EQ(events.size(), kEventCount);
+  for (size_t index = 0; index < kEventCount; ++index) EXPECT_EQ(events[index].operation_id, operation_ids[index]);
+  EXPECT_LE(requests.size(), 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(EarlierEventCounts, MixedIdTest, ::testing::Values(0, 5));
+
 // The sender has acquired the first of two logs, and both have followed a rename of the spool. A copy has its path.
 struct SpoolCopyTest : BacklogSenderTest {
   static constexpr size_t kLogEventCount = 10;
