@@ -1,4 +1,4 @@
-"""Claims, which decide who does a piece of work, and their calls in the blocking client."""
+"""Claims, which decide who does a piece of work: the calls that both clients share, and the blocking client's I/O."""
 
 import contextlib
 import threading
@@ -29,8 +29,12 @@ ClaimState: TypeAlias = Literal["free", "held", "expired", "finished"]
 RENEW, RELEASE, FINISH = 1, 2, 3  # The values of the C++ ClaimAction.
 POLL_INTERVAL_SECONDS = 0.1
 
-_Story = TypeVar("_Story")
-_Claim = TypeVar("_Claim", bound="BaseClaim[Any]")
+_Claim = TypeVar("_Claim", bound="BaseClaim[Any, Any]")
+# What the calls return. In the asyncio client, these are coroutines and an asynchronous context manager.
+_ClaimResult = TypeVar("_ClaimResult")
+_StatusResult = TypeVar("_StatusResult")
+_ListResult = TypeVar("_ListResult")
+_KeepAlive = TypeVar("_KeepAlive")
 
 
 @dataclass(frozen=True)
@@ -70,7 +74,7 @@ class ClaimList(list[ClaimStatus]):
 
 
 @dataclass(frozen=True)
-class BaseClaim(ClaimStatus, Generic[_Story]):
+class BaseClaim(ClaimStatus, Generic[_StatusResult, _KeepAlive]):
     won: bool
     """True for at most one call per generation, even among calls with the same owner."""
     stale: bool
@@ -84,11 +88,11 @@ class BaseClaim(ClaimStatus, Generic[_Story]):
     def __getstate__(self) -> dict[str, Any]:
         return {name: value for name, value in vars(self).items() if name != "_caller"}
 
-    def _bind_caller(self: _Claim, story: _Story, owner: str) -> _Claim:
+    def _bind_caller(self: _Claim, story: object, owner: str) -> _Claim:
         vars(self)["_caller"] = story, owner  # Not a field, so that it is neither compared nor serialized.
         return self
 
-    def _get_caller(self) -> tuple[_Story, HolderFields]:
+    def _get_caller(self) -> "tuple[BaseStoryClaims[Any, _StatusResult, Any, _KeepAlive], HolderFields]":
         if "_caller" not in vars(self):
             raise InvalidArgumentError(
                 "a copied claim has no client; pass its operation_id, owner and generation to "
@@ -97,50 +101,51 @@ class BaseClaim(ClaimStatus, Generic[_Story]):
         story, owner = vars(self)["_caller"]
         return story, (self.operation_id, owner, self.generation, self.timestamp)
 
-    def _get_holding_caller(self) -> tuple[_Story, HolderFields]:
+    def _get_holding_caller(self) -> "tuple[BaseStoryClaims[Any, _StatusResult, Any, _KeepAlive], HolderFields]":
         story, holder = self._get_caller()
         if holder[1] != self.owner:
             raise LeaseLostError(f"{holder[1]!r} has not won claim {self.operation_id!r}")
         return story, holder
 
-
-class Claim(BaseClaim["StoryClaims"]):
-    """The result of a claim. Its truth value is `won`. Its methods raise LeaseLostError unless the caller holds it."""
-
-    def renew(self, lease: Duration | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
+    def renew(self, lease: Duration | None = None, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> _StatusResult:
         """Start the lease again, optionally with another duration."""
         story, holder = self._get_caller()
-        return story._update_claim(holder, convert_update(RENEW, timeout, lease=lease))
+        return story._update_claim(holder, _convert_update(RENEW, timeout, lease=lease))
 
-    def release(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> ClaimStatus:
+    def release(self, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS) -> _StatusResult:
         """Make the claim free."""
         story, holder = self._get_caller()
-        return story._update_claim(holder, convert_update(RELEASE, timeout))
+        return story._update_claim(holder, _convert_update(RELEASE, timeout))
 
     def finish(
         self, result: object = None, *, kind: str | None = None, timeout: Duration = DEFAULT_TIMEOUT_SECONDS
-    ) -> ClaimStatus:
+    ) -> _StatusResult:
         """Store `result`, encoded like a payload. The claim is never won again.
 
         With `kind`, the result is atomically also stored as an event of that kind, with the claim's run id.
         """
         story, holder = self._get_caller()
-        return story._update_claim(holder, convert_update(FINISH, timeout, result=result, kind=kind))
+        return story._update_claim(holder, _convert_update(FINISH, timeout, result=result, kind=kind))
 
-    def keep_alive(self, on_lost: Callable[[], object] | None = None) -> contextlib.AbstractContextManager[None]:
+    def keep_alive(self, on_lost: Callable[[], object] | None = None) -> _KeepAlive:
         """Renew the lease during a `with` block, also through outages, until the claim is released or finished.
 
-        If the lease is lost, `on_lost` is called once, on another thread. Without it, leaving the block raises.
+        If the lease is lost, `on_lost` is called once: on another thread, or on the asyncio client's event loop.
+        Without it, leaving the block raises.
         """
         story, holder = self._get_holding_caller()
         return story._keep_alive(holder, on_lost)
+
+
+class Claim(BaseClaim[ClaimStatus, contextlib.AbstractContextManager[None]]):
+    """The result of a claim. Its truth value is `won`. Its methods raise LeaseLostError unless the caller holds it."""
 
 
 def _convert_payload(payload: object) -> bytes | None:
     return None if payload is None else convert_event(payload, None, None, None, None, None)[0]
 
 
-def convert_claim(
+def _convert_claim(
     lease: Duration | None,
     unchanged_since: Time | None,
     kinds: str | Iterable[str] | None,
@@ -164,14 +169,16 @@ def convert_claim(
     )
 
 
-def convert_update(
+def _convert_update(
     action: int, timeout: Duration, lease: Duration | None = None, result: object = None, kind: str | None = None
 ) -> UpdateFields:
     lease_ns = convert_optional_duration("lease", lease)
     return action, lease_ns, _convert_payload(result), convert_duration("timeout", timeout), kind
 
 
-def convert_listing(states: str | Iterable[str] | None, limit: int | None, after: str, timeout: Duration) -> ListFields:
+def _convert_listing(
+    states: str | Iterable[str] | None, limit: int | None, after: str, timeout: Duration
+) -> ListFields:
     valid_limit = None if limit is None else _validate_count("limit", limit, minimum=1)
     return convert_text_list(states), valid_limit, after, convert_duration("timeout", timeout)
 
@@ -182,13 +189,16 @@ def _validate_count(name: str, count: int, minimum: int) -> int:
     return count
 
 
-def validate_holder(holder: HolderFields) -> HolderFields:
-    _operation_id, _owner, generation, _timestamp = holder
-    _validate_count("generation", generation, minimum=0)
-    return holder
+def _make_holder(operation_id: str, owner: str, generation: int) -> HolderFields:
+    return operation_id, owner, _validate_count("generation", generation, minimum=0), None
 
 
-WriterClaim: TypeAlias = BaseClaim[Any] | tuple[str, str, int]
+def make_status(result: tuple[Any, ...]) -> ClaimStatus:
+    *status, _won, _stale, _pool_full = result
+    return ClaimStatus(*status)
+
+
+WriterClaim: TypeAlias = BaseClaim[Any, Any] | tuple[str, str, int]
 
 
 def convert_holder(claim: WriterClaim | None) -> HolderFields | None:
@@ -198,7 +208,7 @@ def convert_holder(claim: WriterClaim | None) -> HolderFields | None:
         return claim._get_holding_caller()[1]
     if not isinstance(claim, tuple) or len(claim) != 3:
         raise InvalidArgumentError(f"claim={claim!r} is neither a Claim nor (operation_id, owner, generation)")
-    return validate_holder((*claim, None))
+    return _make_holder(*claim)
 
 
 def convert_ids(operation_ids: str | Iterable[str] | None) -> list[str] | None:
@@ -211,8 +221,8 @@ def select_claimable(statuses: ClaimList) -> list[ClaimStatus] | None:
     return None if not claimable and any(status.state == "held" for status in statuses) else claimable
 
 
-class StoryClaims:
-    """The calls of a story that concern claims."""
+class BaseStoryClaims(Generic[_ClaimResult, _StatusResult, _ListResult, _KeepAlive]):
+    """The calls of a story that concern claims. Each client adds the I/O."""
 
     _story: _native.Story
 
@@ -230,15 +240,15 @@ class StoryClaims:
         run_id: str | None = None,
         payload: object = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
-    ) -> Claim:
+    ) -> _ClaimResult:
         """Win the claim if it is free or its lease has expired. Of concurrent calls, one wins.
 
         Without `lease`, the claim never expires. With `unchanged_since`, the call wins only if the story has no event
         of `kinds` and `run_ids` from that time up to the claim's own event. With `pool`, it wins only if fewer than
         `limit` other claims of that pool are held.
         """
-        fields = convert_claim(lease, unchanged_since, kinds, run_ids, pool, limit, run_id, payload, timeout)
-        return Claim(*_native.claim(self._story, operation_id, owner, fields))._bind_caller(self, owner)
+        fields = _convert_claim(lease, unchanged_since, kinds, run_ids, pool, limit, run_id, payload, timeout)
+        return self._take_claim(operation_id, owner, fields)
 
     def renew_claim(
         self,
@@ -248,15 +258,17 @@ class StoryClaims:
         lease: Duration | None = None,
         *,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
-    ) -> ClaimStatus:
+    ) -> _StatusResult:
         """Like `Claim.renew`, for a claim that any process has won."""
-        return self._update_claim((operation_id, owner, generation, None), convert_update(RENEW, timeout, lease=lease))
+        return self._update_claim(
+            _make_holder(operation_id, owner, generation), _convert_update(RENEW, timeout, lease=lease)
+        )
 
     def release_claim(
         self, operation_id: str, owner: str, generation: int, *, timeout: Duration = DEFAULT_TIMEOUT_SECONDS
-    ) -> ClaimStatus:
+    ) -> _StatusResult:
         """Like `Claim.release`, for a claim that any process has won."""
-        return self._update_claim((operation_id, owner, generation, None), convert_update(RELEASE, timeout))
+        return self._update_claim(_make_holder(operation_id, owner, generation), _convert_update(RELEASE, timeout))
 
     def finish_claim(
         self,
@@ -267,17 +279,17 @@ class StoryClaims:
         *,
         kind: str | None = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
-    ) -> ClaimStatus:
+    ) -> _StatusResult:
         """Like `Claim.finish`, for a claim that any process has won."""
         return self._update_claim(
-            (operation_id, owner, generation, None), convert_update(FINISH, timeout, result=result, kind=kind)
+            _make_holder(operation_id, owner, generation), _convert_update(FINISH, timeout, result=result, kind=kind)
         )
 
     def keep_alive(
         self, operation_id: str, owner: str, generation: int, on_lost: Callable[[], object] | None = None
-    ) -> contextlib.AbstractContextManager[None]:
+    ) -> _KeepAlive:
         """Like `Claim.keep_alive`, for a claim that any process has won."""
-        return self._keep_alive((operation_id, owner, generation, None), on_lost)
+        return self._keep_alive(_make_holder(operation_id, owner, generation), on_lost)
 
     def list_claims(
         self,
@@ -287,14 +299,27 @@ class StoryClaims:
         limit: int | None = None,
         after: str = "",
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
-    ) -> ClaimList:
+    ) -> _ListResult:
         """Look up the claims with `operation_ids`, in that order. Without them, list all claims by id.
 
         Only the first `limit` claims are returned that are in one of `states` and have an id above `after`.
         """
-        fields = convert_listing(states, limit, after, timeout)
-        return _native.list_claims(self._story, convert_ids(operation_ids), fields)
+        return self._list_claims(convert_ids(operation_ids), _convert_listing(states, limit, after, timeout))
 
+    def _take_claim(self, operation_id: str, owner: str, fields: ClaimFields) -> _ClaimResult:
+        raise NotImplementedError
+
+    def _update_claim(self, holder: HolderFields, fields: UpdateFields) -> _StatusResult:
+        raise NotImplementedError
+
+    def _list_claims(self, operation_ids: list[str] | None, fields: ListFields) -> _ListResult:
+        raise NotImplementedError
+
+    def _keep_alive(self, holder: HolderFields, on_lost: Callable[[], object] | None) -> _KeepAlive:
+        raise NotImplementedError
+
+
+class StoryClaims(BaseStoryClaims[Claim, ClaimStatus, ClaimList, contextlib.AbstractContextManager[None]]):
     def wait_for_claimable(self, operation_ids: str | Iterable[str]) -> list[ClaimStatus]:
         """Wait, also through outages, until some of these claims are free or expired, and return those.
 
@@ -307,9 +332,14 @@ class StoryClaims:
                     return claimable
             time.sleep(POLL_INTERVAL_SECONDS)
 
+    def _take_claim(self, operation_id: str, owner: str, fields: ClaimFields) -> Claim:
+        return Claim(*_native.claim(self._story, operation_id, owner, fields))._bind_caller(self, owner)
+
     def _update_claim(self, holder: HolderFields, fields: UpdateFields) -> ClaimStatus:
-        *status, _won, _stale, _pool_full = _native.update_claim(self._story, validate_holder(holder), fields)
-        return ClaimStatus(*status)
+        return make_status(_native.update_claim(self._story, holder, fields))
+
+    def _list_claims(self, operation_ids: list[str] | None, fields: ListFields) -> ClaimList:
+        return _native.list_claims(self._story, operation_ids, fields)
 
     @contextlib.contextmanager
     def _keep_alive(self, holder: HolderFields, on_lost: Callable[[], object] | None) -> Iterator[None]:
@@ -319,7 +349,7 @@ class StoryClaims:
             except StorylogError:
                 callback()
 
-        renewals = _native.KeepAlive(self._story, validate_holder(holder))
+        renewals = _native.KeepAlive(self._story, holder)
         watcher = threading.Thread(target=watch_renewals, args=(on_lost,), name="storylog-keep-alive", daemon=True)
         try:
             if on_lost is not None:

@@ -140,3 +140,14 @@ def test_a_cancellation_withdraws_no_buffered_event(cluster, is_closing):
     asyncio.run(cancel_writer())
     with storylog.connect(cluster.endpoint) as client:
         wait_until(lambda: len(client.story("lab/run").replay(wait=60, timeout=60).events) == 2)
+
+
+def test_claim_calls_are_coroutine_functions_that_raise_when_awaited(run_with_story):
+    async def run_scenario(story):
+        claim = await story.claim("job", "agent")
+        methods = [story.claim, story.renew_claim, story.release_claim, story.finish_claim, story.list_claims]
+        assert all(map(asyncio.iscoroutinefunction, [*methods, claim.renew, claim.release, claim.finish]))
+        errors = await asyncio.gather(story.list_claims(limit=0), claim.renew("soon"), return_exceptions=True)
+        assert [type(error) for error in errors] == [storylog.InvalidArgumentError] * 2
+
+    run_with_story(run_scenario)
