@@ -71,6 +71,18 @@ def _convert_mapping(mapping: Any) -> object:
     return members if len(members) == len(pairs) else pairs  # A dict would drop the values of a repeated key.
 
 
+def _convert_dict(value: dict[object, object]) -> object:
+    """If a key has no unique JSON form, a subclass that is also a dataclass or a model is encoded by its fields."""
+    members = _convert_mapping(value)
+    if type(value) is dict or (isinstance(members, dict) and all(map(_is_json_key, value))):
+        return members
+    return _convert_value(value)
+
+
+def _is_json_key(key: object) -> bool:
+    return key == _convert_key(key) if isinstance(key, str) else key is None or isinstance(key, int | float)
+
+
 def _get_attributes(value: object, fields: Iterable[Any]) -> dict[str, object]:
     return {field.name: getattr(value, field.name) for field in fields}
 
@@ -153,5 +165,5 @@ def _get_sort_key(element: object) -> tuple[float, str]:
     return element if isinstance(element, int | float) and element == element else 0, encode_json(element)
 
 
-_encode_json_bytes = _native.create_json_encoder(_convert_value, _convert_mapping, _list_items, _encode_text, False)
-_encode_normalized_json = _native.create_json_encoder(_convert_value, _convert_mapping, _list_items, _encode_text, True)
+_encode_json_bytes = _native.create_json_encoder(_convert_value, _convert_dict, _list_items, _encode_text, False)
+_encode_normalized_json = _native.create_json_encoder(_convert_value, _convert_dict, _list_items, _encode_text, True)

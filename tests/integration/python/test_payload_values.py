@@ -95,6 +95,29 @@ def test_payloads_have_the_bytes_that_the_json_module_writes():
         assert encode_payload(payload) == json.dumps(payload, ensure_ascii=False, separators=(",", ":")).encode()
 
 
+@dataclasses.dataclass
+class NamedScores(dict):
+    name: str
+
+
+@pytest.mark.parametrize(
+    ("keys", "expected_payload"),
+    [
+        (["a"], b'{"a":1}'),
+        ([2, 0.5, None], b'{"2":1,"0.5":1,"null":1}'),
+        ([Path("a")], b'{"name":"eval"}'),
+        ([(1, 2)], b'{"name":"eval"}'),
+        ([1, "1"], b'{"name":"eval"}'),
+        (["\ud83d"], b'{"name":"eval"}'),
+    ],
+    ids=ascii,
+)
+def test_dataclass_that_subclasses_dict_keeps_the_bytes_of_earlier_releases(keys, expected_payload):
+    payload = NamedScores("eval")
+    payload.update(dict.fromkeys(keys, 1))
+    assert encode_payload(payload) == expected_payload
+
+
 def test_a_cyclic_or_too_deep_payload_is_refused():
     cyclic_payload = Configuration(Path("a"), {})
     cyclic_payload.weights["self"] = [cyclic_payload]
