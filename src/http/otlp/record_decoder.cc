@@ -165,6 +165,9 @@ Result<DecodedRecord> RecordDecoder::decode_log_record(size_t index) {
                  "no story is named; set the attribute storylog.story or the parameter story to CHRONICLE/STORY"};
   }
   const std::string_view uid = select_label(kUid, "");
+  // The transcoder's replacement could make different uids equal, and a record would then count as another one's retry.
+  if (uid.find("\uFFFD") != std::string_view::npos)
+    return Error{ErrorCode::kInvalidArgument, "attribute log.record.uid has an unpaired surrogate or U+FFFD"};
   if (uid.empty()) derived_id_.replace(id_prefix_size_, std::string::npos, fmt::format_int(index).c_str());
   constexpr uint64_t kMillisecondNs = 1'000'000;
   DecodedRecord record{

@@ -152,6 +152,16 @@ def test_uid_identifies_a_record_in_another_batch(api, shared_cluster, story):
     assert list_bodies(shared_cluster, story) == ["a", "b"]
 
 
+@pytest.mark.parametrize("uids", [(rb"a\ud83d", rb"a\ud83e"), (b"a\xfe", b"a\xff")], ids=["surrogate", "byte"])
+def test_uids_with_invalid_text_do_not_become_equal(api, shared_cluster, story, uids):
+    records = [make_record("same", {"log.record.uid": "UID"})] * 2 + [make_record("valid")]
+    body = json.dumps(make_request(story, records)).encode()
+    for uid in uids:
+        body = body.replace(b"UID", uid, 1)
+    assert export_json(api, body)["partialSuccess"]["rejectedLogRecords"] == "2"
+    assert list_bodies(shared_cluster, story) == ["valid"]
+
+
 def make_nested_value(depth):
     return {"arrayValue": {"values": [make_nested_value(depth - 1)]}} if depth else {}
 
