@@ -223,6 +223,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [resumed-follow-fails-before-loss](resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [selection-across-a-loss](selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
+- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A repeated summary was complete after `accept-loss`
 - [status-forgets-lost-object](status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 
 ## The stories of a read, and deletions
@@ -351,6 +352,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [client-input-edges](client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
 - [concurrent-node-removals](concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [corrupt-gzip-stream](corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [dataclass-dict-payload](dataclass-dict-payload.md): A dataclass that subclasses `dict` got other bytes than in 0.4.0
 - [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [empty-endpoint](empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](empty-range-without-rights.md): A token without the read right got the verdict of an empty range
@@ -363,6 +365,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
 - [mcp-unparsed-request](mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [node-removal-stops](node-removal-stops.md): A `node remove` that timed out did not continue
+- [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed

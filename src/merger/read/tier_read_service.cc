@@ -1,6 +1,7 @@
 #include "merger/read/tier_read_service.h"
 
 #include "merger/catalog/catalog_edits.h"
+#include "merger/read/record_refresher.h"
 #include "schema/protocol/read_messages.h"
 
 namespace storylog {
@@ -37,6 +38,7 @@ TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber&
       tail_probe_(tiers) {
   tiers.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
   tiers.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
+  register_catalog_refresh_handler(tiers);
 }
 
 void TierReadService::read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder) {

@@ -8,6 +8,7 @@
 #include "merger/files/pack_key.h"
 #include "merger/summary/statistics.h"
 #include "schema/protocol/admin_messages.h"
+#include "schema/protocol/tier_messages.h"
 #include "support/summary_oracle.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -306,6 +307,35 @@ TEST_F(SummaryTest, ALostPackIsAnErrorOrAListedRange) {
     const Verdict verdict = expect_exact_summary(skipping);
     EXPECT_TRUE(!verdict.complete && verdict.lost_ranges.size() == 1 && verdict.complete_through == verdict.end);
   }
+}
+
+// A repetition confirms its cached range by a read of no events, which needs only a merger's catalog record.
+TEST_F(SummaryTest, NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss) {
+  create_stories();
+  archive_rounds(5, 50);
+  const Extent lost = get_catalog_record().extents.at(2);
+  const auto confirm_range = [&](const NodeEndpoint& merger) {
+    const ReadTierRequest request{.story = layout_.story.id,
+                                  .position = {lost.start},
+                                  .end = lost.end,
+                                  .selection = {.mode = SelectionMode::kOperationIds}};
+    return wait_for_result<ReadTierReply>(
+        [&](auto callback) { session_->get_rpc_client().call(merger.address, request, 10s, callback); });
+  };
+  ASSERT_TRUE(expect_exact_summary(by_run_).complete);
+  ASSERT_EQ(layout_.mergers.size(), 3);
+  for (const NodeEndpoint& merger : layout_.mergers) ASSERT_TRUE(confirm_range(merger));
+  for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
+  AcceptStoryLossRequest acceptance{kStoryPath};
+  acceptance.object_keys = {make_archive_key(lost)};
+  send_request(acceptance);
+  ASSERT_TRUE(get_catalog_record().extents.at(2).is_lost);
+  for (const NodeEndpoint& merger : layout_.mergers) {
+    const Result<ReadTierReply> reply = confirm_range(merger);
+    EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kDataLoss) << merger.name;
+  }
+  const Result<Summary> summary = summarize_source(by_run_);
+  EXPECT_TRUE(!summary && summary.error().code == ErrorCode::kDataLoss);
 }
 
 TEST_F(SummaryTest, RefusesOnlyLargeSummariesWhileOtherReadsHoldTheBudget) {
