@@ -147,6 +147,7 @@ Someone other than its author read each of the first three changes.
 | `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Reviewed. It still fails unless a listing outlives its first revision, and then requires every key at one revision |
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
 | The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
+| `test_handled_interrupt_shortens_no_later_close` and `test_sigint_bounds_the_close_of_an_asyncio_writer` have no expected failures | Stricter. The first has one more case, and its former expected failure waits 3 s like the others |
 | The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |
@@ -171,6 +172,7 @@ Someone other than its author read each of the first three changes.
 | The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Reviewed. No fault or check is removed. The earlier link faults have five of seven draws |
 | `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
 | `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
+| `struct_samples.txt` has the new names of five fields and one struct | The field numbers and the encoded samples are the same, and no format stores names |
 
 **The simulation runner's CPU limit with AddressSanitizer** is 1,200 s instead of 120. Seed 8 passes after 21 s without a sanitizer, with a flat profile, and exceeded the limit with one.
 The limit of other builds, the seeds and the checks are unchanged. Why that seed needs ten times the work of its neighbors was not traced. Not reviewed.

@@ -113,8 +113,7 @@ class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
   }
 
   void finish_round() {
-    // The extent_scan may end at the first pending extent, and a later table would then hide the latest events before
-    // it.
+    // The scan may end at the first pending extent, and a later table would then hide the latest events before it.
     std::vector<std::string> tables;
     while (!loaded_tables_.empty() &&
            (pending_extents_.empty() || loaded_tables_.begin()->first < pending_extents_.begin()->first))
