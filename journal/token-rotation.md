@@ -37,3 +37,21 @@ it answers a token that can expire with `UNAVAILABLE`, since a wrong wall clock 
 
 One table in `audit_log.cc` observes the requests in `RpcServer`, behind the access policy, so it also covers node certificates and the HTTP API. The line precedes the handler, because a change can
 continue after its request has timed out, or after the coordinator has crashed. An audit story was rejected: it could not record the changes that repair a cluster whose stories are unavailable.
+
+## Measurements
+
+A local cluster with TLS ran on a machine whose load average was about three times its core count, so the maxima mostly show that load.
+
+One client appended single events 2 ms apart, in ten pairs of windows of 2.5 s. In the second window of each pair, the file was replaced and the former token revoked at once. No append failed.
+
+| | Without a rotation | With one |
+|---|---|---|
+| Median append, ms | 1.1-1.4 | 1.1-1.5 |
+| Slowest append of each window, ms | 7, 7, 7, 9, 10, 10, 10, 12, 14, 39 | 7, 8, 10, 10, 14, 14, 16, 17, 25, 107 |
+| Longest delay of a follower in the last five pairs, ms | 11, 12, 12, 14, 39 | 9, 11, 11, 27, 107 |
+
+| Listing, median of five calls in ms | Python | Command line | HTTP |
+|---|---|---|---|
+| 10 tokens | 11 | 35 | 16 |
+| 1,000 | 53 | 65 | 55 |
+| 10,000 | 416 | 441 | 410 |
