@@ -1,5 +1,7 @@
 #include "keeper/ids/id_searcher.h"
 
+#include <span>
+
 #include "core/coverage.h"
 #include "runtime/concurrent_loop.h"
 #include "runtime/post_result.h"
@@ -12,6 +14,8 @@ constexpr size_t kFullBatchIdCount = 1024;
 constexpr size_t kMaxPendingRequestCount = 3;
 constexpr Duration kMinHedgeDelay = 5ms;
 constexpr Duration kMaxLatencySample = 100ms;
+constexpr Duration kSilenceTimeout = 150ms;  // After the hedge delay.
+constexpr Duration kSilenceDuration = 2s;
 constexpr Duration kFindTimeout = 1s;
 
 bool needs_event_read(const IdSearch& search) {
@@ -89,26 +93,34 @@ void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
   const size_t holder_count = std::min(kIdHolderCount, merger_count);
   const bool has_asked_holders = index >= holder_count;
   const bool has_reader = has_asked_holders && !slice_search->reader_name.empty();
-  // Only the holders get their whole timeout. Each silent merger of a lost zone would otherwise add another.
-  if (index == holder_count && !has_reader && slice_search->pending_attempt_count > 0) return;
-  if (has_reader || index >= std::min(slice_search->max_attempt_count, merger_count)) {
-    slice_search->state = SliceSearch::State::kReading;
-    return mergers_.call_merger(
-        slice_search->search.slice, ReadIdsRequest{slice_search->search},
-        scope_.bind([this, slice_search](Result<IdSearchResult> result, const SharedBytes& /*attachment*/) {
-          finish_search(*slice_search, std::move(result));
-        }),
-        slice_search->reader_name);
-  }
-  const size_t rank = slice_search->starts_at_second_holder && !has_asked_holders ? 1 - index : index;
-  // If a holder lacks the index, its rebuild is faster than another timeout.
-  const auto queue = queues_.find((*slice_search->ranking)[rank].name);
-  if (slice_search->max_attempt_count == SIZE_MAX && queue != queues_.end() && queue->second.has_failed) {
-    ++slice_search->attempt_count;
+  // If a holder lacks the index, its rebuild is faster than the timeout of a silent merger.
+  const std::span holders(slice_search->ranking->data(), holder_count);
+  const bool may_wait_for_holder = !slice_search->has_incomplete_holder() ||
+                                   std::ranges::none_of(holders, std::bind_front(&IdSearcher::is_silent, this));
+  if (index == holder_count && !has_reader && slice_search->pending_attempt_count > 0 && may_wait_for_holder) return;
+  if (has_reader || index >= std::min(slice_search->max_attempt_count, merger_count)) return send_read(slice_search);
+  const size_t rank = slice_search->get_next_rank();
+  if (slice_search->has_incomplete_holder() && is_silent((*slice_search->ranking)[rank])) {
+    slice_search->skip_attempt();
     return start_next_attempt(slice_search);
   }
   slice_search->state = SliceSearch::State::kQueued;
   if (queue_attempt(slice_search, rank) && index == 0 && merger_count > 1) queue_attempt(slice_search, 1 - rank);
+}
+
+bool IdSearcher::is_silent(const NodeEndpoint& merger) const {
+  const auto queue = queues_.find(merger.name);
+  return queue != queues_.end() && get_time() < queue->second.silent_until;
+}
+
+void IdSearcher::send_read(const SliceSearchPointer& slice_search) {
+  slice_search->state = SliceSearch::State::kReading;
+  const auto on_reply = [this, slice_search](Result<IdSearchResult> result, const SharedBytes& /*attachment*/) {
+    if (result || slice_search->pending_attempt_count == 0) return finish_search(*slice_search, std::move(result));
+    slice_search->read_error = result.error();
+  };
+  mergers_.call_merger(slice_search->search.slice, ReadIdsRequest{slice_search->search}, scope_.bind(on_reply),
+                       slice_search->reader_name);
 }
 
 bool IdSearcher::queue_attempt(const SliceSearchPointer& slice_search, size_t rank) {
@@ -184,21 +196,23 @@ void IdSearcher::send_batch(MergerQueue& queue) {
     for (size_t index = 1; index < group.size(); ++index) add_search(request.searches.back(), group[index]->search);
   }
 
-  const auto hedge_batch = [this, batch, &queue] {
+  const auto timeout = std::make_shared<client::TaskId>();
+  const auto hedge_batch = [this, batch, timeout, &queue] {
+    *timeout =
+        session_.schedule_task(kSilenceTimeout, scope_.bind([this, batch, &queue] { handle_silence(queue, *batch); }));
     STORYLOG_COVER("ids.lookup_hedged");
     slow_mergers_.mark_suspect(queue.merger.name, get_time());
     for (const auto& group : *batch)
       std::ranges::for_each(group, std::bind_front(&IdSearcher::start_next_attempt, this));
   };
   // The delay grows with the merger's load, so that hedging does not double an overload.
-  const client::TaskId hedge =
-      session_.schedule_task(kMinHedgeDelay + 2 * queue.mean_latency, scope_.bind(hedge_batch));
+  *timeout = session_.schedule_task(kMinHedgeDelay + 2 * queue.mean_latency, scope_.bind(hedge_batch));
   const auto on_reply = [=, this, &queue](Result<FindIdsReply> reply) {
-    session_.cancel_task(hedge);
+    session_.cancel_task(*timeout);
     --queue.pending_request_count;
     schedule_send(queue);
     const bool is_valid = reply && reply->results.size() == batch->size();
-    queue.has_failed = !is_valid;
+    queue.silent_until = is_valid ? MonotonicTime::min() : get_time() + kSilenceDuration;
     if (is_valid) {
       queue.mean_latency += (std::min(get_time() - send_time, kMaxLatencySample) - queue.mean_latency) / 8;
     } else {
@@ -215,12 +229,33 @@ void IdSearcher::send_batch(MergerQueue& queue) {
   session_.get_rpc_client().call(queue.merger.address, request, kFindTimeout, scope_.bind(on_reply));
 }
 
+void IdSearcher::handle_silence(MergerQueue& queue, const Batch& overdue_batch) {
+  queue.silent_until = get_time() + kSilenceDuration;
+  mergers_.mark_failed(queue.merger.name);
+  std::vector<SliceSearchPointer> searches;
+  for (const auto& group : overdue_batch) searches.insert(searches.end(), group.begin(), group.end());
+  for (const auto& [story, story_queue] : queue.stories) {
+    for (const auto& [slice_search, attempt_index] : story_queue.attempts) {
+      if (!slice_search->has_incomplete_holder() || attempt_index != slice_search->attempt_count) continue;
+      slice_search->skip_attempt();
+      searches.push_back(slice_search);
+    }
+  }
+  std::ranges::for_each(searches, std::bind_front(&IdSearcher::start_next_attempt, this));
+}
+
 void IdSearcher::handle_result(const SliceSearchPointer& slice_search, const std::string& merger_name,
                                const IdSearchResult* result) {
   --slice_search->pending_attempt_count;
+  const bool has_answer = result != nullptr && result->status != IdSearchStatus::kNotIndexed &&
+                          result->status != IdSearchStatus::kNeedsRead;
+  if (!has_answer && slice_search->read_error && slice_search->pending_attempt_count == 0)
+    return finish_search(*slice_search, *slice_search->read_error);
   if (result == nullptr) return start_next_attempt(slice_search);
   if (result->status == IdSearchStatus::kNotIndexed) {
     slice_search->max_attempt_count = SIZE_MAX;
+    const bool is_queued = slice_search->state == SliceSearch::State::kQueued;
+    if (is_queued && is_silent((*slice_search->ranking)[slice_search->get_next_rank()])) slice_search->skip_attempt();
     return start_next_attempt(slice_search);
   }
   if (result->status == IdSearchStatus::kNeedsRead) {

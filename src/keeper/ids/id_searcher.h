@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,7 @@ std::optional<IdRecord> find_last_record(const std::vector<IdRecord>& records, I
 //
 // A search goes to one holder, in a FindIdsRequest that it shares with other searches. If that holder is slow or cannot
 // answer, the search also goes to the other one. If a holder lacks the index, it then goes to the other mergers in
-// turn, because a former holder may still have it. The last resort is a ReadIdsRequest.
+// turn, because a former holder may still have it, and skips the silent ones. The last resort is a ReadIdsRequest.
 //
 // A merger has only a few requests at a time. An overload therefore queues here, where the stories with the fewest
 // waiting ids go first, and causes no timeouts whose retries would add to it.
@@ -38,8 +39,19 @@ class IdSearcher {
     size_t attempt_count = 0;  // Of the FindIdsRequests that were sent.
     size_t max_attempt_count = kIdHolderCount;
     size_t pending_attempt_count = 0;
-    std::string reader_name;  // Of a merger that has replied with kNeedsRead.
+    std::string reader_name;          // Of a merger that has replied with kNeedsRead.
+    std::optional<Error> read_error;  // It becomes the result unless a pending attempt succeeds.
     enum class State { kSent, kQueued, kReading } state = State::kSent;
+
+    bool has_incomplete_holder() const { return max_attempt_count == SIZE_MAX; }
+    size_t get_next_rank() const {
+      return starts_at_second_holder && attempt_count < kIdHolderCount ? 1 - attempt_count : attempt_count;
+    }
+    // take_batch drops the attempt, if it is queued.
+    void skip_attempt() {
+      ++attempt_count;
+      state = State::kSent;
+    }
   };
   using SliceSearchPointer = std::shared_ptr<SliceSearch>;
   // A first attempt may be queued for both holders, and is sent by the one that has room first.
@@ -57,7 +69,8 @@ class IdSearcher {
     size_t id_count = 0;
     size_t pending_request_count = 0;
     bool is_send_scheduled = false;
-    bool has_failed = false;  // Whether the last finished request did.
+    // Set if a request has failed, or become overdue, since the last reply.
+    MonotonicTime silent_until = MonotonicTime::min();
     MonotonicTime next_send_time;
     Duration mean_latency{};
   };
@@ -66,11 +79,14 @@ class IdSearcher {
 
   void start_search(const SliceSearchPointer& slice_search);
   void start_next_attempt(const SliceSearchPointer& slice_search);
+  bool is_silent(const NodeEndpoint& merger) const;
+  void send_read(const SliceSearchPointer& slice_search);
   // Returns whether the attempt must wait for a reply of the merger.
   bool queue_attempt(const SliceSearchPointer& slice_search, size_t rank);
   void schedule_send(MergerQueue& queue);
   Batch take_batch(MergerQueue& queue);
   void send_batch(MergerQueue& queue);
+  void handle_silence(MergerQueue& queue, const Batch& overdue_batch);
   // `result` is null if the request has failed. Its records are sorted, and include those of other searches.
   void handle_result(const SliceSearchPointer& slice_search, const std::string& merger_name,
                      const IdSearchResult* result);

@@ -10,6 +10,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kPeerReadTimeout = 2s;
+constexpr Duration kHedgeDelay = 100ms;
 constexpr size_t kSaturatedFetchCount = 64;
 constexpr size_t kSaturatedArchiveFetchCount = 384;
 constexpr uint64_t kMaxEventLoopVerifyBytes = 16 * kKiB;
@@ -99,8 +100,10 @@ void SegmentFetcher::start_fetch(const Extent& extent, std::vector<ByteRange> ra
                                  DecodeThread thread, Callback<void> callback) {
   ranges = convert_to_file_ranges(extent, std::move(ranges));
   std::vector<DiskId> sources = extent.is_archived() ? std::vector{kArchiveSource} : extent.holders;
-  std::ranges::sort(sources, {}, [this](DiskId disk) {
-    return std::tuple(disk == context_.self.disk, directory_.is_live(disk), disk);
+  std::ranges::sort(sources, {}, [this, now = context_.get_monotonic_time()](DiskId disk) {
+    const auto peer = peers_.find(disk);
+    const bool is_avoided = peer != peers_.end() && now < peer->second.avoided_until;
+    return std::tuple(disk == context_.self.disk, directory_.is_live(disk), !is_avoided, disk);
   });
   size_t& pending_count = extent.is_archived() ? archive_fetch_count_ : merged_fetch_count_;
   ++pending_count;
@@ -126,10 +129,36 @@ void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
   const DiskId source = fetch->sources.back();
   if (source == kArchiveSource) return archive_.read_ranges(fetch->extent, fetch->ranges, on_read);
   if (source == context_.self.disk) return local_files_.read_ranges(fetch->extent.file, fetch->ranges, on_read);
-  if (directory_.find_merger(source) != nullptr) return read_from_peer(fetch, source, on_read);
+  if (directory_.find_merger(source) != nullptr) return read_with_hedge(fetch, on_read);
   // Only a current listing proves that the disk was removed.
   directory_.refresh_listing([=, this](const Result<void>& refreshed) {
     refreshed ? read_from_peer(fetch, source, on_read) : on_read(refreshed.error());
+  });
+}
+
+// A peer that answers other reads, or sends this reply slowly, is busy. A hedge would only add to the load.
+void SegmentFetcher::read_with_hedge(const FetchPointer& fetch, const Callback<std::string>& callback) {
+  const DiskId disk = fetch->sources.back();
+  const DiskId next_disk = fetch->sources.size() > 1 ? fetch->sources.end()[-2] : context_.self.disk;
+  if (next_disk == context_.self.disk) return read_from_peer(fetch, disk, callback);
+  const auto pending_callback = std::make_shared<Callback<std::string>>(callback);
+  const auto on_hedge_read = [=, this](Result<std::string> bytes) {
+    if (!bytes || !*pending_callback) return;
+    STORYLOG_COVER("merger.read_hedged");
+    peers_[disk].avoided_until = context_.get_monotonic_time() + kPeerReadTimeout;
+    std::swap(fetch->sources.back(), fetch->sources.end()[-2]);
+    std::exchange(*pending_callback, {})(std::move(bytes));
+  };
+  const auto send_hedge = [=, this, address = directory_.find_merger(disk)->node.address,
+                           send_time = context_.get_monotonic_time()] {
+    const bool is_silent = peers_[disk].last_reply_time < context_.get_monotonic_time() - kHedgeDelay / 2 &&
+                           context_.get_rpc_client().measure_transfer_duration(address, send_time) < kHedgeDelay / 2;
+    if (is_silent) read_from_peer(fetch, next_disk, on_hedge_read);
+  };
+  const client::TaskId hedge = context_.session.schedule_task(kHedgeDelay, send_hedge);
+  read_from_peer(fetch, disk, [this, pending_callback, hedge](Result<std::string> bytes) {
+    context_.session.cancel_task(hedge);
+    if (*pending_callback) std::exchange(*pending_callback, {})(std::move(bytes));
   });
 }
 
@@ -143,8 +172,9 @@ void SegmentFetcher::read_from_peer(const FetchPointer& fetch, DiskId disk, cons
     const auto read = peer_reads_.emplace(peer_reads_.end(), address, context_.get_monotonic_time());
     context_.get_rpc_client().call(
         address, ReadFileRangesRequest{disk, fetch->extent.file, groups[index]}, kPeerReadTimeout,
-        [this, read, result, on_done](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
+        [this, disk, read, result, on_done](const Result<EmptyReply>& reply, const SharedBytes& bytes) {
           peer_reads_.erase(read);
+          if (reply) peers_[disk].last_reply_time = context_.get_monotonic_time();
           (*result)->append(bytes.view());
           if (!reply) *result = reply.error();
           on_done();

@@ -3,6 +3,7 @@
 #include <list>
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -59,10 +60,16 @@ class SegmentFetcher {
   using Decoder = std::function<Result<void>(std::string)>;
   struct Fetch;
   using FetchPointer = std::shared_ptr<Fetch>;
+  struct PeerState {
+    MonotonicTime last_reply_time = MonotonicTime::min();
+    MonotonicTime avoided_until = MonotonicTime::min();
+  };
 
   void start_fetch(const Extent& extent, std::vector<ByteRange> ranges, Decoder decode, DecodeThread thread,
                    Callback<void> callback);
   void read_next_copy(const FetchPointer& fetch);
+  // Reads the last source. While that peer is silent, the next one is read too, and becomes the last if it is first.
+  void read_with_hedge(const FetchPointer& fetch, const Callback<std::string>& callback);
   void read_from_peer(const FetchPointer& fetch, DiskId disk, const Callback<std::string>& callback);
   void search_upload_copies(const FetchPointer& fetch);
   void handle_copy_failure(const FetchPointer& fetch, const Error& error);
@@ -74,6 +81,7 @@ class SegmentFetcher {
   size_t merged_fetch_count_ = 0;  // Of those that are pending.
   size_t archive_fetch_count_ = 0;
   std::list<std::pair<Address, MonotonicTime>> peer_reads_;  // The pending ones, with their send times.
+  std::map<DiskId, PeerState> peers_;
   std::unique_ptr<WorkerPool> decode_pool_;
 };
 

@@ -325,8 +325,32 @@ TEST_F(ZoneTest, ClusterMovesItsCopiesOnceItsNodesHaveZones) {
   ASSERT_TRUE(wait_for_tolerance("zone"));
   destroy_zone("zone-0", 1000h);
   simulator_.run_for(3s);
+  EXPECT_LT(get_longest_delay() / 1ms, 1000);
+  RecordProperty("longest_delay_ms", std::to_string(get_longest_delay() / 1ms));
   expect_every_event();
 }
+
+// The parameter selects the lost zone, and the time between the restarts and its loss.
+class RestartedIdHolderTest : public ZoneTest, public testing::WithParamInterface<int> {};
+
+TEST_P(RestartedIdHolderTest, EventsBecomeFinalWithinASecondOfAZonesLoss) {
+  start_zones(3);
+  start_load();
+  const std::string zone = fmt::format("zone-{}", GetParam() % 3);
+  for (Host& host : cluster_->get_hosts()) {
+    if (host.role != NodeRole::kMerger || host.zone == zone) continue;
+    stop_node(host.get_name(), 3s);
+    simulator_.run_for(3100ms);
+  }
+  simulator_.run_for(GetParam() / 3 * 600ms);
+  destroy_zone(zone, 1000h);
+  simulator_.run_for(4s);
+  EXPECT_LT(get_longest_delay() / 1ms, 1000);
+  RecordProperty("longest_delay_ms", std::to_string(get_longest_delay() / 1ms));
+  expect_every_event();
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, RestartedIdHolderTest, testing::Range(0, 9));
 
 }  // namespace
 }  // namespace storylog
