@@ -179,3 +179,5 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.
+
+**`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
