@@ -182,3 +182,5 @@ test's set-up is meant to exclude. The inferred cause is a directory block that 
 
 **`test_mcp_server.py`** limits every reply to 65,536 bytes instead of 70,000, and expects the new tool `get_list_page`. `test_size_limit_includes_skipped_stories` is no longer expected to fail, and also checks
 the pages of events, rows and skipped stories. Not reviewed.
+
+**`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
