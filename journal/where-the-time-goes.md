@@ -1,11 +1,13 @@
 # Where the time goes at full size
 
 **Problem.** All earlier speed work of 0.5.0 was measured on one machine, where a packet is nearly free and no machine is slower than another.
-Three questions needed separate machines:
+These questions needed separate machines:
 
 1. At 1.2 million events/s on 250 server cores, where does an event's time go, and what sets the tail? 256 machines.
 2. Does the faster failure detector cause false failovers on slow, shared machines? 42 machines, and the full size.
 3. Which is better for the same cores: machines of two, four or eight?
+4. Does a balancer that relieves slow machines sooner remove the regression that the first runs found? A model says so, but only shared hosts have the real episodes of stolen CPU time. 256 machines.
+5. Does the final code carry the campaign start through a 30 s pause, a zone's power loss and a rolling upgrade, and at which rate does p99 exceed 250 ms? 256 machines.
 
 The machines are virtual and share their hosts with other tenants. Their traffic passes through a tunnel that uses their own cores, and a round trip takes about 2 ms.
 [Benchmarks](../docs/internals/benchmarks.md#a-whole-cluster-with-faults) has the commands, and `report.py` prints the figures of these tables.
