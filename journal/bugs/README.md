@@ -6,7 +6,6 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
-- [full-load-ends-paused-lease](full-load-ends-paused-lease.md): The retention ends a paused lease that awaits a full load
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
@@ -58,6 +57,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [fenced-writer-keeps-refusal](fenced-writer-keeps-refusal.md): A fenced writer keeps a refusal whose cause has ended
 - [finish-inside-lost-range](finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again
 - [foreign-events-in-claims](foreign-events-in-claims.md): Other events that disturbed a claim
+- [full-load-ends-paused-lease](full-load-ends-paused-lease.md): The retention ends a paused lease that awaits a full load
 - [interrupted-acceptance](interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [keep-alive-misses-shorter-lease](keep-alive-misses-shorter-lease.md): `keep_alive` misses a shorter lease
 - [lease-from-outdated-layout](lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention

@@ -29,8 +29,7 @@ stay readable for it until the mergers delete them.
 The request also makes a leader load a table that no call needs; otherwise an abandoned claim would keep its story's files for ever. It waits for no commit, because a partition with full
 disks must not keep the mergers from freeing space.
 
-A story that awaits `accept-loss` is not covered. Its shard has no `open_from`, so it would keep all of its files for as long as no operator acts, and the acceptance already permits claims
-to be won again. No other full load is covered either, which is an [open bug](full-load-ends-paused-lease.md).
+A shard that needs a full load has no `open_from`. That [took another fix](full-load-ends-paused-lease.md).
 
 **Third case.** The retention was extended or removed after the cutoff had passed the claim, and before the load. The leader judged the claim's age by the new retention, extended nothing,
 and then acted on the old cutoff. It now extends every running lease that the cutoff would end. `ClaimRetentionTest` has both changes.

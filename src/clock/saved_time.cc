@@ -7,7 +7,7 @@
 namespace storylog {
 
 RunningTime SavedTimeRecord::convert_running_time(Timestamp max_end) const {
-  return {.end = std::min(time - downtime + kMaxSaveDelay, max_end), .gaps = gaps};
+  return {.end = std::min(time - downtime + kMaxSaveDelay, max_end), .gaps = gaps, .legacy_end = time - downtime};
 }
 
 void SavedTime::load_time(Callback<void> callback) {

@@ -204,12 +204,11 @@ void PartitionReplica::handle_request(const GetClaimFloorRequest& request,
   if (shard == nullptr || !shard->record.is_open())
     return send_rejection(responder,
                           leadership_ ? make_not_open_rejection(request.shard) : make_not_leader_rejection());
-  Timestamp claim_floor = partition_.state.get_clock();
-  if (shard->record.has_open_claims()) {
-    claim_floor = std::min(claim_floor, shard->record.claims.value().open_from.value());
-    if (leadership_ && claim_floor < request.deletable_through) leadership_->claims.load_table(request.shard);
-  }
-  responder.send_reply({.claim_floor = claim_floor});
+  const ShardRecord& record = shard->record;
+  Timestamp needed_from = record.claims ? record.claims->open_from.value_or(Timestamp::max()) : record.paused_leases_from;
+  if (is_registry_path(record.story.path)) needed_from = Timestamp::max();
+  if (leadership_ && needed_from < request.deletable_through) leadership_->claims.load_table(request.shard);
+  responder.send_reply({.claim_floor = std::min(needed_from, partition_.state.get_clock())});
 }
 
 void PartitionReplica::handle_request(const GetRouteRequest& request, Responder<PartitionRoute> responder) {

@@ -1,6 +1,4 @@
 // The full load of claims that a release before 0.5.0 has stored.
-#include <gtest/gtest-spi.h>
-
 #include "schema/keeper_control_messages.h"
 #include "simulation/claim_leader_fixture.h"
 
@@ -127,8 +125,7 @@ TEST_F(ClaimMigrationTest, LoadWithoutACallIsRepeatedAfterAnOutageOfTheMergers) 
   EXPECT_EQ(replay_events({.kinds = {std::string(kClaimRenewalKind)}}).size(), 1);
 }
 
-// See journal/bugs/full-load-ends-paused-lease.md.
-TEST_F(ClaimMigrationTest, KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
+TEST_F(ClaimMigrationTest, ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
   create_story({.retention = 1min});
   append_update("job", "renew", R"(,"lease":"30s")");
   simulator.run_for(10s);
@@ -137,8 +134,10 @@ TEST_F(ClaimMigrationTest, KnownIssueClaimOutlastsTheRetentionWhileItsLoadLacksA
   ASSERT_THAT(run_call({.action = kRenew}), HasClaimError(ErrorCode::kUnavailable));
   simulator.run_for(1min);
   simulator.get_network().heal_all();
-  const ClaimState state = get_state("job");
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ClaimState::kHeld), "state");
+  EXPECT_EQ(get_state("job"), ClaimState::kHeld);
+  kill_leader();
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  EXPECT_THAT(run_call({.action = kRenew}), HasVerdict(kApplied));
 }
 
 TEST_F(ClaimMigrationTest, InterruptedLoadIsRepeated) {

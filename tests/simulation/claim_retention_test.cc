@@ -1,6 +1,5 @@
 // A claim whose lease is paused outlasts its story's retention, whatever else happens before a leader loads it.
-#include <gtest/gtest-spi.h>
-
+#include "schema/keeper_control_messages.h"
 #include "simulation/claim_leader_fixture.h"
 #include "simulation/harness/cluster_operator.h"
 
@@ -82,21 +81,110 @@ TEST_F(ClaimRetentionTest, ClaimSurvivesARestartOfTheMergers) {
   expect_claim_is_held();
 }
 
-// See journal/bugs/full-load-ends-paused-lease.md.
-TEST_F(ClaimRetentionTest, KnownIssueClaimSurvivesUntilALossIsAccepted) {
-  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
-    cluster.get_host(name).machine.cut_power();
-    cluster.get_host(name).machine.get_disk().wipe();
+struct ClaimLossRetentionTest : ClaimRetentionTest {
+  void wipe_keepers() {
+    for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+      cluster.get_host(name).machine.cut_power();
+      cluster.get_host(name).machine.get_disk().wipe();
+    }
+    simulator.run_for(5s);
+    ASSERT_TRUE(ClusterOperator(simulator, cluster).reopen_partitions(2min));
   }
-  simulator.run_for(5s);
-  ASSERT_TRUE(ClusterOperator(simulator, cluster).reopen_partitions(2min));
+
+  // Also true of an event that has expired, until the mergers delete it.
+  bool is_stored(Timestamp timestamp) {
+    RangeReader reader(session, layout.story, {.start = timestamp, .end = timestamp + 1ns});
+    const Result<EventBatch> batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+    EXPECT_TRUE(batch || batch.error().code == ErrorCode::kExpired);
+    return batch.has_value();
+  }
+};
+
+TEST_F(ClaimLossRetentionTest, ClaimSurvivesUntilALossIsAccepted) {
+  wipe_keepers();
   ASSERT_EQ(list_claims().claims.size(), 1);  // The take has survived the loss.
   simulator.run_for(1min);
   ASSERT_THAT(run_call({.owner = "second"}), HasClaimError(ErrorCode::kDataLoss));
+  const ListClaimsReply listing = list_claims();
+  ASSERT_EQ(listing.claims.size(), 1);
+  EXPECT_EQ(listing.claims[0].state, ClaimState::kHeld);
+  EXPECT_GT(listing.lost_through, listing.claims[0].record.updated_at);  // The lost range has expired too.
   call_coordinator(AcceptStoryLossRequest{kPath});
-  const ChangeClaimReply take = run_call({.owner = "second"});
-  ASSERT_FALSE(take.rejection || take.error);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(take.verdict, kTaken), "take.verdict");
+  expect_claim_is_held();
+}
+
+TEST_F(ClaimLossRetentionTest, ClaimSurvivesASplitAndFailoversBeforeALossIsAccepted) {
+  wipe_keepers();
+  simulator.run_for(1min);
+  reshard_story(3);
+  kill_leader();
+  simulator.run_for(1min);
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  simulator.run_for(10s);
+  kill_leader();
+  simulator.run_for(10s);
+  expect_claim_is_held();
+}
+
+TEST_F(ClaimLossRetentionTest, ClaimSurvivesASecondLoss) {
+  for (int round = 0; round < 2; ++round) {
+    wipe_keepers();
+    simulator.run_for(1min);
+  }
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  expect_claim_is_held();
+}
+
+TEST_F(ClaimLossRetentionTest, ClaimSurvivesAnOutageOfTheMergersAfterALossIsAccepted) {
+  wipe_keepers();
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  isolate_mergers();
+  ASSERT_THAT(run_call({.action = kRenew}, 50s), HasClaimError(ErrorCode::kUnavailable));
+  simulator.get_network().heal_all();
+  expect_claim_is_held();
+}
+
+TEST_F(ClaimLossRetentionTest, AbandonedClaimEndsAfterALossIsAccepted) {
+  const Timestamp taken_at = list_claims().claims.at(0).record.taken_at;
+  wipe_keepers();
+  simulator.run_for(1min);
+  ASSERT_TRUE(is_stored(taken_at));
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  simulator.run_for(3min);
+  EXPECT_FALSE(is_stored(taken_at));
+  EXPECT_THAT(list_claims().claims, testing::IsEmpty());
+}
+
+TEST_F(ClaimLossRetentionTest, UnacceptedLossKeepsNoExpiredFilesWithoutAPausedLease) {
+  ASSERT_THAT(run_call({.action = kRelease}), HasVerdict(kApplied));
+  ASSERT_THAT(run_call({.claim_id = "unleased"}), HasVerdict(kApplied));
+  simulator.run_for(3s);
+  wipe_keepers();
+  simulator.run_for(1min);
+  const Timestamp appended_at = append_event({});
+  simulator.run_for(1min);
+  EXPECT_FALSE(is_stored(appended_at));
+  EXPECT_THAT(list_claims().claims, testing::IsEmpty());
+}
+
+TEST_F(ClaimLossRetentionTest, UnacceptedLossKeepsNoExpiredFilesBeforeThePausedLease) {
+  const Timestamp taken_at = list_claims().claims.at(0).record.taken_at;
+  const ChangeClaimReply renewal = run_call({.action = kRenew});
+  simulator.run_for(3s);
+  wipe_keepers();
+  simulator.run_for(2min);
+  EXPECT_FALSE(is_stored(taken_at));
+  EXPECT_TRUE(is_stored(renewal.claim.value().record.updated_at));
+}
+
+TEST_F(ClaimLossRetentionTest, FullLoadDoesNotReviveAnEndedClaim) {
+  const Timestamp taken_at = list_claims().claims.at(0).record.taken_at;
+  while (!list_claims().claims.empty()) simulator.run_for(100ms);
+  const AcceptShardLossRequest request{get_shard().partition, get_shard().id, {}, /*may_have_lost_range=*/true};
+  ASSERT_TRUE(wait_for_result<ControlReply>(
+      [&](auto callback) { session.call_leader(request.partition, request, 10s, callback); }));
+  EXPECT_THAT(list_claims().claims, testing::IsEmpty());
+  EXPECT_TRUE(is_stored(taken_at));
 }
 
 }  // namespace

@@ -10,6 +10,7 @@ from support.cli import run_storylog
 from support.cluster import BASE_PORTS, LocalCluster, reserve_ports
 
 ARCHIVE_DIRECTORY = Path(__file__).parent / "clusters"
+LEASE_ARCHIVE_DIRECTORY = Path(__file__).parent / "leases"
 RECORD_FILE_NAME = "client_record.json"
 BUSY_STORY = "lab/split"
 SPOOLED_STORY = "lab/spooled"

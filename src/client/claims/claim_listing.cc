@@ -159,8 +159,7 @@ std::vector<std::string> ClaimListing::list_candidate_ids() const {
 }
 
 void ClaimListing::build_list() {
-  if (lost_through_ <= expired_through_) lost_through_ = {};
-  const bool is_intact = lost_through_ == Timestamp() && !may_be_lost_story_;
+  const bool is_intact = lost_through_ <= expired_through_ && !may_be_lost_story_;
   list_.complete = operation_ids_ || (is_intact && pending_ids_.empty());
   std::vector<const ReportedClaim*> claims;
   for (const std::string& claim_id : list_candidate_ids()) {

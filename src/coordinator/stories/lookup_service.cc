@@ -21,9 +21,9 @@ namespace {
 constexpr size_t kMaxCreationWaiterCount = 32'768;
 constexpr size_t kMaxPathReadCount = 256;
 
-StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record) {
+StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record, const RunningTime& running_time) {
   if (!record) return {.story = story, .is_deleted = true};
-  return {.story = story, .expired_through = record->expired_through, .retention = record->retention};
+  return {.story = story, .expired_through = record->expired_through, .retention = record->retention, .legacy_end = running_time.legacy_end};
 }
 
 Error make_overload_error() {
@@ -219,7 +219,7 @@ void LookupService::find_story(StoryId story, bool bypasses_cache, const StoryCa
 void LookupService::get_story(const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {
   find_story(request.story, false, [=, this](const Result<std::optional<StoryRecord>>& record) {
     if (!record) return responder.send_error(record.error());
-    GetStoryReply reply{.status = make_story_status(request.story, *record),
+    GetStoryReply reply{.status = make_story_status(request.story, *record, context_.confirmer.get_running_time()),
                         .is_unconfirmed = !context_.confirmer.is_confirmed()};
     if (*record && (*record)->state < StoryState::kDeleting) reply.layout = make_story_layout(context_, **record);
     responder.send_reply(reply);
@@ -237,8 +237,8 @@ void LookupService::get_story_statuses(const GetStoryStatusesRequest& request,
   reply->is_confirmed = request.bypasses_cache || context_.confirmer.is_confirmed();
   const auto pending_count = std::make_shared<size_t>(request.stories.size());
   for (const StoryId story : request.stories) {
-    find_story(story, request.bypasses_cache, [=](const Result<std::optional<StoryRecord>>& record) {
-      if (record) reply->statuses.push_back(make_story_status(story, *record));
+    find_story(story, request.bypasses_cache, [=, this](const Result<std::optional<StoryRecord>>& record) {
+      if (record) reply->statuses.push_back(make_story_status(story, *record, context_.confirmer.get_running_time()));
       if (--*pending_count > 0) return;
       responder.send_reply(*reply);
     });

@@ -399,8 +399,8 @@ void ClaimCall::fail_call(Error error, std::optional<Timestamp> conflict_timesta
 void ClaimCall::finish_call(ClaimVerdict verdict) {
   const ClaimTime time = store_.read_clocks();
   ChangeClaimReply& reply = reply_.emplace();
-  reply = {.verdict = verdict, .time = time.partition_clock, .lost_through = store_.get_lost_through()};
   const ClaimRecord* record = store_.find_record(request_.claim_id);
+  reply = {.verdict = verdict, .time = time.partition_clock, .lost_through = store_.get_lost_through(record != nullptr ? record->updated_at : Timestamp::max())};
   if (record == nullptr) return;
   reply.claim = {*record, get_claim_state(*record, time)};
   if (verdict == ClaimVerdict::kApplied && request_.requests_bound)

@@ -2,31 +2,56 @@
 
 #include <algorithm>
 
+#include "schema/protocol/tier_messages.h"
+
 namespace storylog::keeper {
 namespace {
 
 constexpr size_t kMaxConditionCheckCount = 32;
+constexpr Duration kMergerTimeout = 1s;
 
 }  // namespace
 
-void ClaimLoader::load_claims(Timestamp start, std::optional<StoryLayout> layout, Callback<void> callback) {
+void ClaimLoader::load_claims(Timestamp start, std::optional<StoryLayout> layout, std::vector<NodeEndpoint> mergers, Callback<void> callback) {
+  applied_through_ = std::max(applied_through_, start);
+  layout_ = std::move(layout);
+  mergers_ = std::move(mergers);
   callback_ = std::move(callback);
+  start_replay();
+}
+
+void ClaimLoader::start_replay() {
   // A provisional event is committed too. Repeating those of a failed call leaves the same table.
-  ReplayOptions options{.start = std::max(start, applied_through_),
+  ReplayOptions options{.start = applied_through_,
                         .filter = {.kinds = {std::string(kClaimKind), std::string(kClaimRenewalKind)}},
                         .wait = 0s,
                         .timeout = 5s,
                         .page_bytes = 256 * kKiB,
                         .skip_lost = true};
   reader_ = std::make_unique<RangeReader>(session_, story_, std::move(options));
-  if (layout) reader_->set_layout(std::move(*layout));
+  if (layout_) reader_->set_layout(*layout_);
   reader_->set_unreadable_range_observer([this] { claims_.has_unreadable_range = true; });
   read_next_batch();
 }
 
+void ClaimLoader::skip_deleted_events(const Error& expiration, size_t merger_index) {
+  if (merger_index == mergers_.size()) return finish_load(expiration);
+  const auto on_reply = [=, this](const Result<TierWatermarks>& watermarks) {
+    if (!watermarks) return skip_deleted_events(expiration, merger_index + 1);
+    const bool is_story_deleted = watermarks->deleted_through == Timestamp::max();
+    if (is_story_deleted || watermarks->deleted_through <= applied_through_) return finish_load(expiration);
+    applied_through_ = watermarks->deleted_through;
+    start_replay();
+  };
+  session_.get_rpc_client().call(mergers_[merger_index].address, GetWatermarksRequest{story_}, kMergerTimeout,
+                                 scope_.bind(on_reply));
+}
+
 void ClaimLoader::read_next_batch() {
-  reader_->read_batch(
-      [this](const Result<EventBatch>& batch) { batch ? handle_batch(*batch) : finish_load(batch.error()); });
+  reader_->read_batch([this](const Result<EventBatch>& batch) {
+    if (batch) return handle_batch(*batch);
+    batch.error().code == ErrorCode::kExpired ? skip_deleted_events(batch.error(), 0) : finish_load(batch.error());
+  });
 }
 
 void ClaimLoader::handle_batch(const EventBatch& batch) {

@@ -23,8 +23,9 @@ class ClaimLoader {
   ClaimLoader(Session& session, StoryDescriptor story) : session_(session), story_(std::move(story)) {}
 
   // Reads from `start`, or from where a failed call stopped if that is later. With `layout`, reads only its shards and
-  // their predecessors, and needs no coordinator. Destruction is allowed inside `callback`.
-  void load_claims(Timestamp start, std::optional<StoryLayout> layout, Callback<void> callback);
+  // their predecessors, and needs no coordinator. It skips the events that `mergers` have deleted, but no other expired
+  // ones. Destruction is allowed inside `callback`.
+  void load_claims(Timestamp start, std::optional<StoryLayout> layout, std::vector<NodeEndpoint> mergers, Callback<void> callback);
   // Requires that load_claims has succeeded.
   LoadedClaims take_claims() { return std::move(claims_); }
 
@@ -35,6 +36,8 @@ class ClaimLoader {
     std::optional<ClaimRecord> previous;
   };
 
+  void start_replay();
+  void skip_deleted_events(const Error& expiration, size_t merger_index);
   void read_next_batch();
   void handle_batch(const EventBatch& batch);
   void apply_event(const Event& event);
@@ -46,12 +49,15 @@ class ClaimLoader {
 
   Session& session_;
   const StoryDescriptor story_;
+  std::optional<StoryLayout> layout_;
+  std::vector<NodeEndpoint> mergers_;
   Callback<void> callback_;
   LoadedClaims claims_;
-  Timestamp applied_through_;  // Every event below it is applied.
+  Timestamp applied_through_;  // Every event below it is applied or skipped.
   std::map<std::string, UndecidedTake> undecided_takes_;
   std::map<std::string, ConditionCheck> condition_checks_;  // Of some of those.
   std::unique_ptr<RangeReader> reader_;
+  CallbackScope scope_;
 };
 
 }  // namespace storylog::keeper

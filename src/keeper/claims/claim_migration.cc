@@ -9,6 +9,16 @@ constexpr size_t kBatchClaimCount = 512;
 
 }  // namespace
 
+void remove_unpaused_claims(ClaimTable& table, Timestamp cutoff, Timestamp paused_leases_from, Timestamp legacy_end) {
+  table.remove_ended_claims(std::min(cutoff, paused_leases_from));
+  for (auto next = table.get_entries().begin(); next != table.get_entries().end();) {
+    const auto& [claim_id, entry] = *next++;
+    const ClaimRecord& record = entry.record;
+    if (record.get_retention_start() < cutoff && record.lease && legacy_end - record.lease_start >= *record.lease)
+      table.remove_entry(claim_id);
+  }
+}
+
 void restart_leases(LoadedClaims& claims, Timestamp now) {
   for (auto next = claims.table.get_entries().begin(); next != claims.table.get_entries().end();) {
     auto [record, stored_at] = (next++)->second;

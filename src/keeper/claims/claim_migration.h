@@ -10,6 +10,10 @@
 
 namespace storylog::keeper {
 
+// Removes the claims below `cutoff` that had ended, or whose leases had expired, before a full load was needed. See
+// ShardRecord and RunningTime for the other parameters.
+void remove_unpaused_claims(ClaimTable& table, Timestamp cutoff, Timestamp paused_leases_from, Timestamp legacy_end);
+
 // Sets the leases of a full load to a lease clock of zero. Each starts again at `now`, because its owner may have been
 // unable to renew, unless a later event of the same release shows that it had expired.
 void restart_leases(LoadedClaims& claims, Timestamp now);

@@ -68,7 +68,9 @@ ClaimService::Story& ClaimService::open_story(ShardId shard) {
 
 void ClaimService::load_table(ShardId shard) {
   const ShardRecord* record = leader_.proposer.find_shard(shard);
-  if (record != nullptr && record->is_open()) std::ignore = open_story(shard).store->require_table(/*is_change=*/false);
+  if (record == nullptr || !record->is_open()) return;
+  if (!record->claims) return full_loads_.request_read_only_load(shard);
+  std::ignore = open_story(shard).store->require_table(/*is_change=*/false);
 }
 
 void ClaimService::handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder) {
@@ -216,7 +218,9 @@ bool ClaimService::try_finish_listing(Story& story, std::list<WaitingListing>::i
   reply.complete_through = std::max(time.partition_clock + 1ns, store.get_shard().record.min_stamp);
   reply.has_unleased_claims = store.get_summary().has_unleased_claims;
   reply.expired_through = store.get_summary().expired_through;
-  reply.lost_through = store.get_lost_through();
+  Timestamp oldest_update = Timestamp::max();
+  for (const ReportedClaim& claim : reply.claims) oldest_update = std::min(oldest_update, claim.record.updated_at);
+  reply.lost_through = store.get_lost_through(oldest_update);
   leader_.proposer.reply_after_commit(listing->responder, std::move(reply));
   story.listings.erase(listing);
   return true;
@@ -275,6 +279,7 @@ void ClaimService::advance_background_load() {
   if (record == nullptr || !record->is_open() || record->claims) return;
   ClaimStore& store = *open_story(*background_shard_).store;
   store.start_needed_load(/*is_change=*/true);
+  if (full_loads_.needs_read_only_load(*background_shard_)) store.start_read_only_load();
   if (store.is_loading()) full_loads_.record_load();
 }
 

@@ -26,7 +26,7 @@ class ClaimService {
 
   void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
   void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
-  // Loads the table although no call needs it, so that its claims end or are extended. Requires an id owner.
+  // Loads the table although no call needs it, so that its claims end or are extended, and the mergers may delete more.
   void load_table(ShardId shard);
   // Required after each entry that ends a shard. Does not call the log.
   void handle_shard_end();

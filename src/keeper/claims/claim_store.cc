@@ -42,16 +42,16 @@ Timestamp ClaimStore::find_unaccepted_loss() const {
                                                                                        : Timestamp();
 }
 
-bool ClaimStore::can_start_migration() const {
+bool ClaimStore::are_surviving_events_published() const {
   const ShardRecord& record = get_record();
-  return find_unaccepted_loss() == Timestamp() &&
-         (record.trimmed_through >= record.lost_through ||
-          has_publication_wait_ended(record, leader_.partition.state.get_clock()));
+  return record.trimmed_through >= record.lost_through ||
+         has_publication_wait_ended(record, leader_.partition.state.get_clock());
 }
 
 // An acceptance also covers the times of segments that are lost later. It has removed the summary if it concerned a
 // range that the shard does not know.
 bool ClaimStore::is_loss_accepted(const LoadedClaims& claims) const {
+  if (claims.lost_through <= summary_.expired_through) return true;
   const ShardRecord& record = get_record();
   const bool is_known =
       !record.claims || claims.lost_through <= std::max(record.lost_through, record.claims->lost_through);
@@ -65,6 +65,12 @@ void ClaimStore::start_needed_load(bool is_change) {
     discard_table();
   const bool is_full = !get_record().claims;
   if (state_ == State::kUnloaded && (!is_change || !is_full || can_start_migration())) start_load(is_full);
+}
+
+void ClaimStore::start_read_only_load() {
+  if (!are_surviving_events_published()) return;
+  if (state_ == State::kReadOnly) discard_table();
+  start_needed_load(/*is_change=*/false);
 }
 
 Result<void> ClaimStore::require_table(bool is_change) {
@@ -113,27 +119,29 @@ void ClaimStore::start_load(bool is_full) {
   if (is_full) summary_ = {.expired_through = summary_.expired_through, .is_lease_clock_stopped = true};
   state_ = State::kLoading;
   may_migrate_ = can_start_migration();
+  finds_all_events_ = are_surviving_events_published();
   loader_ = std::make_unique<ClaimLoader>(leader_.partition.keeper.session, get_record().story);
   continue_load();
 }
 
-// The logged cutoff is lost with the summary, so a full load needs a new one. Any other load reads below the
-// cutoff, because the mergers keep the table's events. It needs one only if a recovery found their files missing.
+// A load reads below the cutoff, because the mergers keep the events of paused leases. A full load needs the current
+// cutoff for all other claims.
 void ClaimStore::continue_load() {
   const auto read_events = [this] {
-    const Timestamp start = is_full_load_ ? get_record().story.created_at : summary_.open_from.value();
-    loader_->load_claims(std::max(start, summary_.expired_through),
-                         is_full_load_ ? std::nullopt : std::optional(make_layout()),
+    const ShardRecord& record = get_record();
+    const Timestamp start =
+        is_full_load_
+            ? std::max(record.story.created_at, std::min(record.get_paused_leases_from(), summary_.expired_through))
+            : std::max(summary_.open_from.value(), summary_.expired_through);
+    const StoryLayout layout = make_layout();
+    loader_->load_claims(start, is_full_load_ ? std::nullopt : std::optional(layout), layout.mergers,
                          [this](const Result<void>& loaded) {
-                           if (!is_open()) return;
-                           has_deleted_events_ = !loaded && loaded.error().code == ErrorCode::kExpired;
-                           loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
+                           if (is_open()) loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
                          });
   };
-  if ((!is_full_load_ && !has_deleted_events_) || !may_have_expired(get_record().story.created_at))
-    return read_events();
+  if (!is_full_load_ || !may_have_expired(get_record().story.created_at)) return read_events();
   refresh_cutoff(load_scope_.bind([this, read_events](std::optional<Duration> retention) {
-    if (retention || !is_full_load_) return read_events();
+    if (retention) return read_events();
     retry_step({ErrorCode::kUnavailable, "no coordinator reports the story's expiry"}, &ClaimStore::continue_load);
   }));
 }
@@ -156,34 +164,57 @@ void ClaimStore::finish_load() {
   STORYLOG_CHECK(state_ == State::kLoading);
   LoadedClaims claims = std::exchange(loader_, nullptr)->take_claims();
   delay_cause_.clear();
-  const bool has_new_loss = claims.has_unreadable_range || claims.lost_through > summary_.lost_through;
-  if (!is_full_load_ && has_new_loss) return start_load(/*is_full=*/true);
-  claims.table.remove_ended_claims(summary_.expired_through);
-  if (is_full_load_) {
-    restart_leases(claims, leader_.partition.log.advance_clock());
-    summary_.has_unleased_claims = claims.has_unleased_claims;
-    summary_.lost_through = claims.lost_through;
-  }
-  table_ = std::move(claims.table);
   load_end_time_ = leader_.partition.keeper.node.runtime.get_monotonic_time();
-  has_unaccepted_range_ = is_full_load_ && !is_loss_accepted(claims);
-  if (!is_full_load_) {
-    state_ = State::kReady;
-    report_load();
-  } else if (!may_migrate_ || !can_start_migration() || has_unaccepted_range_) {
-    state_ = State::kReadOnly;
-  } else {
-    state_ = State::kMigrating;
-    // The checkpoints have another lease clock, so an interrupted migration must be repeated.
-    if (ShardRecord record = get_record(); std::exchange(record.claims, std::nullopt))
-      leader_.proposer.update_shard(std::move(record));
-    migration_ = std::make_unique<ClaimMigration>(leader_, writer_, table_, [this] {
-      if (is_open()) continue_migration();
-    });
-    return continue_migration();
-  }
+  if (is_full_load_) return finish_full_load(std::move(claims));
+  if (claims.has_unreadable_range || claims.lost_through > summary_.lost_through) return start_load(/*is_full=*/true);
+  table_ = std::move(claims.table);
+  table_.remove_ended_claims(summary_.expired_through);
+  state_ = State::kReady;
+  report_load();
   update_lease_clock();
   on_change_();
+}
+
+void ClaimStore::finish_full_load(LoadedClaims claims) {
+  const Timestamp cutoff = summary_.expired_through;
+  remove_unpaused_claims(claims.table, cutoff, get_record().get_paused_leases_from(), status_.legacy_end);
+  restart_leases(claims, leader_.partition.log.advance_clock());
+  summary_.has_unleased_claims = claims.has_unleased_claims;
+  summary_.lost_through = claims.lost_through;
+  table_ = std::move(claims.table);
+  if (cutoff > table_.get_min_retention_start())
+    extend_endangered_leases(status_.retention.value_or(Duration::max()), cutoff);
+  table_.remove_ended_claims(cutoff);
+  has_unaccepted_range_ = !is_loss_accepted(claims);
+  const bool is_migrating = may_migrate_ && can_start_migration() && !has_unaccepted_range_;
+  state_ = is_migrating ? State::kMigrating : State::kReadOnly;
+  // The checkpoints have another lease clock, so an interrupted migration must be repeated.
+  if (ShardRecord record = get_record(); is_migrating && record.claims) {
+    record.remove_claim_summary();
+    leader_.proposer.update_shard(std::move(record));
+  }
+  if (finds_all_events_ && (!claims.has_unreadable_range || claims.lost_through <= cutoff)) log_paused_leases();
+  if (!is_migrating) return on_change_();
+  migration_ = std::make_unique<ClaimMigration>(leader_, writer_, table_, [this] {
+    if (is_open()) continue_migration();
+  });
+  continue_migration();
+}
+
+// This precedes the migration, which back pressure may delay until the mergers have deleted expired files.
+void ClaimStore::log_paused_leases() {
+  const ClaimTime time = read_clocks();
+  Timestamp oldest_update = Timestamp::max();
+  for (const auto& [claim_id, entry] : table_.get_entries()) {
+    const ClaimRecord& claim = entry.record;
+    if (claim.phase == ClaimPhase::kTaken && claim.lease && get_remaining_lease(claim, time) > 0ns)
+      oldest_update = std::min(oldest_update, claim.updated_at);
+  }
+  ShardRecord record = get_record();
+  if (record.claims || oldest_update <= record.paused_leases_from) return;
+  record.paused_leases_from = oldest_update;
+  leader_.proposer.update_shard(std::move(record));
+  leader_.proposer.request_entry();
 }
 
 // A deposed leader may have read its successor's events, but it commits nothing.
@@ -228,6 +259,7 @@ void ClaimStore::log_summary() {
   if (is_full_load_) return;
   ShardRecord record = get_record();
   record.claims = summary_;
+  record.paused_leases_from = {};
   leader_.proposer.update_shard(std::move(record));
 }
 
@@ -249,9 +281,15 @@ void ClaimStore::run_maintenance() {
 }
 
 void ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) {
-  if (state_ != State::kReady || !can_allocate_stamp()) return;
-  for (ClaimRecord& record :
-       table_.list_endangered_leases(retention, cutoff, read_clocks(), summary_.is_lease_clock_stopped)) {
+  if (!is_full_load_ && (state_ != State::kReady || !can_allocate_stamp())) return;
+  const ClaimTime time = read_clocks();
+  for (ClaimRecord& record : table_.list_endangered_leases(retention, cutoff, time, summary_.is_lease_clock_stopped)) {
+    if (is_full_load_) {
+      const Timestamp stored_at = table_.get_entries().at(record.id).stored_at;
+      record.extended_at = time.partition_clock;
+      table_.set_entry(std::move(record), stored_at);
+      continue;
+    }
     writer_.prepare_entry();
     const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
     store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
@@ -273,7 +311,9 @@ bool ClaimStore::may_have_expired(Timestamp timestamp, Duration lead) const {
 void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> callback) {
   const auto on_status = [this, callback = std::move(callback)](const std::optional<StoryStatus>& status) {
     if (!is_open()) return;
-    if (!status || status->is_deleted) return callback(std::nullopt);
+    const bool can_extend_leases = is_full_load_ ? state_ != State::kMigrating : state_ == State::kReady;
+    if (!status || status->is_deleted || !can_extend_leases) return callback(std::nullopt);
+    status_ = *status;
     const Duration retention = status->retention.value_or(Duration::max());
     if (status->expired_through == Timestamp()) leader_.proposer.initialize_min_retention(shard_, retention);
     if (status->expired_through > summary_.expired_through) {
@@ -300,9 +340,9 @@ ClaimTime ClaimStore::make_claim_time(Timestamp partition_clock) const {
           summary_.is_lease_clock_stopped ? Duration() : lease_clock_.get_unconfirmed_time()};
 }
 
-Timestamp ClaimStore::get_lost_through() const {
+Timestamp ClaimStore::get_lost_through(Timestamp updated_at) const {
   const Timestamp lost_through = std::max(summary_.lost_through, find_unaccepted_loss());
-  return lost_through > summary_.expired_through ? lost_through : Timestamp();
+  return lost_through > std::min(summary_.expired_through, updated_at) ? lost_through : Timestamp();
 }
 
 const ClaimRecord* ClaimStore::find_record(const std::string& claim_id) {

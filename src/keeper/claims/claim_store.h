@@ -18,8 +18,9 @@ namespace storylog::keeper {
 // - If ShardRecord::claims is present, a replay from its `open_from` yields the table. It falls in the entry of the
 //   event that needs it.
 // - A cutoff is proposed before any claim is treated as ended.
-// - A claim does not end while its lease runs, unless the retention is too short for the lease or a full load is
-//   needed. Otherwise only a ready store acts on a cutoff, and the mergers keep the events from `open_from` on.
+// - A claim does not end while its lease runs or is paused, unless the retention is too short for the lease. Only a
+//   store with a table acts on a cutoff, after it has extended those claims. The mergers keep the events from
+//   `open_from` on, or from ShardRecord::paused_leases_from.
 // - The story's lease clock is stopped while a renewal could not be stored.
 class ClaimStore {
  public:
@@ -34,6 +35,8 @@ class ClaimStore {
 
   // Unlike require_table, it leaves the leases paused after a full load, since their owners may not be running yet.
   void start_needed_load(bool is_change);
+  // Starts a full load although a loss may forbid changes, because it lets ShardRecord::paused_leases_from rise.
+  void start_read_only_load();
   bool is_requested() const { return is_requested_; }
   // Starts a load if necessary. Unless the table is usable, returns why not: kDataLoss if that needs an operator.
   Result<void> require_table(bool is_change);
@@ -58,8 +61,8 @@ class ClaimStore {
   ClaimTable& get_table() { return table_; }
   const ClaimSummary& get_summary() const { return summary_; }
   ClaimTime read_clocks();
-  // See ChangeClaimReply::lost_through.
-  Timestamp get_lost_through() const;
+  // See ChangeClaimReply::lost_through. An expired loss still concerns a claim whose last call, at `updated_at`, is older.
+  Timestamp get_lost_through(Timestamp updated_at) const;
   // Returns the claim's state if it is in memory. The pointer is valid until the next change.
   const ClaimRecord* find_record(const std::string& claim_id);
   // Takes the state of a claim without an entry.
@@ -90,13 +93,16 @@ class ClaimStore {
   // Returns the end of a loss that the shard's record has not accepted, or the epoch.
   Timestamp find_unaccepted_loss() const;
   // Returns whether a full load that starts now finds every event that will ever be readable.
-  bool can_start_migration() const;
+  bool are_surviving_events_published() const;
+  bool can_start_migration() const { return find_unaccepted_loss() == Timestamp() && are_surviving_events_published(); }
   bool is_loss_accepted(const LoadedClaims& claims) const;
   bool can_allocate_stamp() const { return leader_.partition.log.advance_clock() >= get_record().min_stamp; }
   void discard_table();
   void start_load(bool is_full);
   void continue_load();
   void finish_load();
+  void finish_full_load(LoadedClaims claims);
+  void log_paused_leases();
   void report_load();
   void continue_migration();
   // Runs `step` after a delay, unless no call has needed the table lately.
@@ -104,6 +110,7 @@ class ClaimStore {
   void update_lease_clock();
   // Stores a checkpoint that extends each claim which `retention` would end during its lease. It ignores quotas and
   // back pressure, which are what pauses a lease, and stores at most two events for a claim in each retention period.
+  // The table of a full load changes only in memory, because the next full load extends the same claims.
   void extend_endangered_leases(Duration retention, Timestamp cutoff);
   // Requires that `partition_clock` was read after the lease clock was advanced.
   ClaimTime make_claim_time(Timestamp partition_clock) const;
@@ -120,8 +127,9 @@ class ClaimStore {
   bool is_full_load_ = false;          // Until kReady, `summary_` is then not that of the shard's record.
   bool may_migrate_ = false;           // can_start_migration held at the start of the full load.
   bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
-  bool has_deleted_events_ = false;    // The last attempt to load failed with kExpired.
+  bool finds_all_events_ = false;      // are_surviving_events_published held at the start of the full load.
   bool is_requested_ = false;          // require_table has been called.
+  StoryStatus status_;  // The last one that refresh_cutoff has applied.
   MonotonicTime load_end_time_;
   MonotonicTime required_time_;     // Of the last start_needed_load call.
   std::string delay_cause_;         // The last failure of the load or migration.

@@ -9,6 +9,7 @@ namespace storylog::keeper {
 std::optional<ShardId> FullLoadQueue::take_shard(const PartitionState& state, MonotonicTime now) {
   if (next_pass_time_ && now >= *next_pass_time_) {
     next_pass_time_.reset();
+    read_only_shards_ = std::exchange(next_read_only_shards_, {});
     for (const auto& [shard_id, shard] : state.get_shards()) {
       const ShardRecord& record = shard.record;
       if (!record.claims && record.is_open() && is_id_owner(record.shard) && !is_registry_path(record.story.path))

@@ -408,7 +408,7 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   }
   const Timestamp now = partition_.log.advance_clock();
   // The table may have been loaded from events that are lost now.
-  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at) record.claims.reset();
+  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at) record.remove_claim_summary();
   record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, std::min(now, max_loss_time)});
   // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
   record.accepted_loss_through =
@@ -421,7 +421,7 @@ Result<ControlReply> ShardCommands::execute_request(const AnnounceSegmentLossReq
   if (auto rejection = check_open(request.shard)) return ControlReply{std::move(rejection)};
   ShardRecord record = *proposer_.find_shard(request.shard);
   record.last_loss_at = std::max(record.last_loss_at, request.loss_time);
-  record.claims.reset();
+  record.remove_claim_summary();
   proposer_.update_shard(std::move(record));
   return ControlReply();
 }

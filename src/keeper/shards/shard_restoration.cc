@@ -37,6 +37,8 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
                              inheritance.predecessor.highest_timestamp >= std::max(published_through, Timestamp(1ns));
     }
   }
+  record.remove_claim_summary();
+  record.paused_leases_from = std::min(record.paused_leases_from, record.floor);  // A lost entry may have a take.
   const Timestamp start =
       std::max({lacks_inherited_ids ? Timestamp() : record.floor, record.story.created_at, published_through});
   const Timestamp end = std::max(request.event_end.value_or(clock_limit + record.story.acceptance_window + 1ns),
@@ -68,7 +70,6 @@ ShardRecord restore_shard(const ShardRecord* suspended, const RestoreShardReques
   record.floor = request.state == ShardState::kOpen ? std::max(start, closed_end) : start;
   record.min_stamp = std::max({record.min_stamp, clock_limit, closed_end, record.floor});
   record.min_retention.reset();  // A lost entry may have lowered it.
-  record.claims.reset();
   record.state = request.state;
   record.successors = request.successors;
   return record;

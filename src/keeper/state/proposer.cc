@@ -17,7 +17,7 @@ size_t estimate_section_bytes(const ShardRecord& record) {
   constexpr size_t kFixedBytes = 180;
   constexpr size_t kBytesPerRelative = 54;
   constexpr size_t kClaimSummaryBytes = 48;
-  const bool has_claims = record.claims && record.claims != ClaimSummary();
+  const bool has_claims = record.claims ? record.claims != ClaimSummary() : record.paused_leases_from != Timestamp();
   return kFixedBytes + record.story.path.size() + (has_claims ? kClaimSummaryBytes : 0) +
          kBytesPerRelative * (record.predecessors.size() + record.successors.size());
 }

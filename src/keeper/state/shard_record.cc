@@ -67,7 +67,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           loss_accepted_at,
           claims,
           max_id_lead,
-          get_unknown_id_lead_through()};
+          get_unknown_id_lead_through(),
+          paused_leases_from};
 }
 
 Timestamp ShardRecord::get_lowest_event_time(Timestamp id_time) const {
@@ -98,7 +99,10 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   highest_bound = std::max(highest_bound, inheritance.highest_bound);
-  if (is_id_owner(shard) && is_id_owner(inheritance.predecessor.shard)) claims = inheritance.claims;
+  if (is_id_owner(shard) && is_id_owner(inheritance.predecessor.shard)) {
+    claims = inheritance.claims;
+    paused_leases_from = inheritance.paused_leases_from;
+  }
   predecessors.push_back(inheritance.predecessor);
   remove_trimmed_predecessors(*this);
 }

@@ -99,14 +99,14 @@ void TierReadService::report_watermarks(const GetWatermarksRequest& request,
           const bool is_fully_archived =
               tiers_.archive.is_configured() && published.archived_through == published.merged_through;
           responder.send_reply(
-              {*empty_through, is_fully_archived ? *empty_through : published.archived_through, published.totals});
+              {*empty_through, is_fully_archived ? *empty_through : published.archived_through, published.totals, published.deleted_through});
         };
         tail_probe_.find_empty_through(request.story, published.merged_through, now, 0s, on_probed);
       });
 }
 
 TierWatermarks TierReadService::get_watermarks(const CatalogRecord& record) const {
-  return {record.merged_through, tiers_.archive.is_configured() ? get_archived_through(record) : Timestamp()};
+  return {.merged_through = record.merged_through, .archived_through = tiers_.archive.is_configured() ? get_archived_through(record) : Timestamp(), .deleted_through = record.expired_through};
 }
 
 }  // namespace storylog
