@@ -57,7 +57,7 @@ void PartitionReplica::stop_leading() {
   leadership_->appender.reject_waiting_appends(make_not_leader_rejection());
   leadership_->id_owner.reject_waiting_requests(make_not_leader_rejection());
   leadership_->claims.reject_waiting_requests(make_not_leader_rejection());
-  leadership_->handoffs.abandon_handoffs();
+  leadership_->handoffs.fail_handoffs();
   leadership_.reset();
   partition_.state.drop_reservations();
 }
@@ -75,7 +75,7 @@ void PartitionReplica::handle_route_change() {
   if (!get_route().keepers.empty()) partition_.keeper.session.update_route(get_route());
 }
 
-void PartitionReplica::abandon_requests() {
+void PartitionReplica::fail_requests() {
   if (leadership_) stop_leading();
   const Rejection rejection = make_wrong_keeper_rejection("the keeper no longer holds the partition", get_route());
   feed_index_.reject_feeds(rejection);
@@ -205,7 +205,8 @@ void PartitionReplica::handle_request(const GetClaimFloorRequest& request,
     return send_rejection(responder,
                           leadership_ ? make_not_open_rejection(request.shard) : make_not_leader_rejection());
   const ShardRecord& record = shard->record;
-  Timestamp needed_from = record.claims ? record.claims->open_from.value_or(Timestamp::max()) : record.paused_leases_from;
+  Timestamp needed_from =
+      record.claims ? record.claims->open_from.value_or(Timestamp::max()) : record.paused_leases_from;
   if (is_registry_path(record.story.path)) needed_from = Timestamp::max();
   if (leadership_ && needed_from < request.deletable_through) leadership_->claims.load_table(request.shard);
   responder.send_reply({.claim_floor = std::min(needed_from, partition_.state.get_clock())});
@@ -256,7 +257,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
     partition_.keeper.claims.coordinator_probe.continue_probing(/*is_leader=*/leadership_ != nullptr);
   if (!leadership_) return;
   if (std::optional<std::string> cause = find_stall_cause()) {
-    leadership_->proposer.abandon_replies();
+    leadership_->proposer.fail_replies();
     leadership_->appender.reject_waiting_appends(make_unavailable_rejection(std::move(*cause)));
   }
   partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());

@@ -21,9 +21,13 @@ namespace {
 constexpr size_t kMaxCreationWaiterCount = 32'768;
 constexpr size_t kMaxPathReadCount = 256;
 
-StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record, const RunningTime& running_time) {
+StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record,
+                              const RunningTime& running_time) {
   if (!record) return {.story = story, .is_deleted = true};
-  return {.story = story, .expired_through = record->expired_through, .retention = record->retention, .legacy_end = running_time.legacy_end};
+  return {.story = story,
+          .expired_through = record->expired_through,
+          .retention = record->retention,
+          .legacy_end = running_time.legacy_end};
 }
 
 Error make_overload_error() {

@@ -400,7 +400,9 @@ void ClaimCall::finish_call(ClaimVerdict verdict) {
   const ClaimTime time = store_.read_clocks();
   ChangeClaimReply& reply = reply_.emplace();
   const ClaimRecord* record = store_.find_record(request_.claim_id);
-  reply = {.verdict = verdict, .time = time.partition_clock, .lost_through = store_.get_lost_through(record != nullptr ? record->updated_at : Timestamp::max())};
+  reply = {.verdict = verdict,
+           .time = time.partition_clock,
+           .lost_through = store_.get_lost_through(record != nullptr ? record->updated_at : Timestamp::max())};
   if (record == nullptr) return;
   reply.claim = {*record, get_claim_state(*record, time)};
   if (verdict == ClaimVerdict::kApplied && request_.requests_bound)

@@ -12,7 +12,8 @@ constexpr Duration kMergerTimeout = 1s;
 
 }  // namespace
 
-void ClaimLoader::load_claims(Timestamp start, std::optional<StoryLayout> layout, std::vector<NodeEndpoint> mergers, Callback<void> callback) {
+void ClaimLoader::load_claims(Timestamp start, std::optional<StoryLayout> layout, std::vector<NodeEndpoint> mergers,
+                              Callback<void> callback) {
   applied_through_ = std::max(applied_through_, start);
   layout_ = std::move(layout);
   mergers_ = std::move(mergers);

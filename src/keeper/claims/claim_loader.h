@@ -25,7 +25,8 @@ class ClaimLoader {
   // Reads from `start`, or from where a failed call stopped if that is later. With `layout`, reads only its shards and
   // their predecessors, and needs no coordinator. It skips the events that `mergers` have deleted, but no other expired
   // ones. Destruction is allowed inside `callback`.
-  void load_claims(Timestamp start, std::optional<StoryLayout> layout, std::vector<NodeEndpoint> mergers, Callback<void> callback);
+  void load_claims(Timestamp start, std::optional<StoryLayout> layout, std::vector<NodeEndpoint> mergers,
+                   Callback<void> callback);
   // Requires that load_claims has succeeded.
   LoadedClaims take_claims() { return std::move(claims_); }
 

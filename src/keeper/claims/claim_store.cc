@@ -136,7 +136,8 @@ void ClaimStore::continue_load() {
     const StoryLayout layout = make_layout();
     loader_->load_claims(start, is_full_load_ ? std::nullopt : std::optional(layout), layout.mergers,
                          [this](const Result<void>& loaded) {
-                           if (is_open()) loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
+                           if (is_open())
+                             loaded ? finish_load() : retry_step(loaded.error(), &ClaimStore::continue_load);
                          });
   };
   if (!is_full_load_ || !may_have_expired(get_record().story.created_at)) return read_events();

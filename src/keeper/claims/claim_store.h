@@ -61,7 +61,8 @@ class ClaimStore {
   ClaimTable& get_table() { return table_; }
   const ClaimSummary& get_summary() const { return summary_; }
   ClaimTime read_clocks();
-  // See ChangeClaimReply::lost_through. An expired loss still concerns a claim whose last call, at `updated_at`, is older.
+  // See ChangeClaimReply::lost_through. An expired loss still concerns a claim whose last call, at `updated_at`, is
+  // older.
   Timestamp get_lost_through(Timestamp updated_at) const;
   // Returns the claim's state if it is in memory. The pointer is valid until the next change.
   const ClaimRecord* find_record(const std::string& claim_id);
@@ -129,7 +130,7 @@ class ClaimStore {
   bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
   bool finds_all_events_ = false;      // are_surviving_events_published held at the start of the full load.
   bool is_requested_ = false;          // require_table has been called.
-  StoryStatus status_;  // The last one that refresh_cutoff has applied.
+  StoryStatus status_;                 // The last one that refresh_cutoff has applied.
   MonotonicTime load_end_time_;
   MonotonicTime required_time_;     // Of the last start_needed_load call.
   std::string delay_cause_;         // The last failure of the load or migration.

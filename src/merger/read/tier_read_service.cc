@@ -98,15 +98,17 @@ void TierReadService::report_watermarks(const GetWatermarksRequest& request,
           if (!empty_through) return responder.send_reply(published);
           const bool is_fully_archived =
               tiers_.archive.is_configured() && published.archived_through == published.merged_through;
-          responder.send_reply(
-              {*empty_through, is_fully_archived ? *empty_through : published.archived_through, published.totals, published.deleted_through});
+          responder.send_reply({*empty_through, is_fully_archived ? *empty_through : published.archived_through,
+                                published.totals, published.deleted_through});
         };
         tail_probe_.find_empty_through(request.story, published.merged_through, now, 0s, on_probed);
       });
 }
 
 TierWatermarks TierReadService::get_watermarks(const CatalogRecord& record) const {
-  return {.merged_through = record.merged_through, .archived_through = tiers_.archive.is_configured() ? get_archived_through(record) : Timestamp(), .deleted_through = record.expired_through};
+  return {.merged_through = record.merged_through,
+          .archived_through = tiers_.archive.is_configured() ? get_archived_through(record) : Timestamp(),
+          .deleted_through = record.expired_through};
 }
 
 }  // namespace storylog
