@@ -1,6 +1,7 @@
 """Adds to leases/ a cluster directory whose claims are about as old as their stories' retention.
 
-Run it from tests/, with a release before 0.5.0: STORYLOG_TEST_BUILD=BUILD python3 -m upgrade.write_lease_cluster VERSION
+Run it from tests/, with a release before 0.5.0:
+STORYLOG_TEST_BUILD=BUILD python3 -m upgrade.write_lease_cluster VERSION
 """
 
 import sys
