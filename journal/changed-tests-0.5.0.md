@@ -179,3 +179,6 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.
+
+**`ClaimMigrationTest.LeaseOfALongClaimOutlastsItsExpiredTake`** now also sets `RunningTime::legacy_end`, as a real upgrade does. Without it, a [full load](bugs/full-load-ends-paused-lease.md) cannot tell an
+ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Not reviewed.

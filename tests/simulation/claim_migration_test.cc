@@ -1,4 +1,6 @@
 // The full load of claims that a release before 0.5.0 has stored.
+#include "core/running_time.h"
+#include "metadata/keys.h"
 #include "schema/keeper_control_messages.h"
 #include "simulation/claim_leader_fixture.h"
 
@@ -44,6 +46,16 @@ struct ClaimMigrationTest : ClaimLeaderFixture {
     const AcceptShardLossRequest request{get_shard().partition, get_shard().id, {}, /*may_have_lost_range=*/true};
     ASSERT_TRUE(wait_for_result<ControlReply>(
         [&](auto callback) { session.call_leader(request.partition, request, 10s, callback); }));
+  }
+
+  // Also leaves the running time as the first start after that release has converted it.
+  void simulate_upgrade() {
+    auto& metadata = simulator.get_metadata();
+    RunningTime running_time = *deserialize_versioned<RunningTime>(metadata.get_key(kRunningTimeKey).value().value);
+    running_time.legacy_end = simulator.get_time();
+    metadata.put_key(kRunningTimeKey, serialize_versioned(running_time));
+    simulator.run_for(2s);  // The next step applies it.
+    remove_claim_summary();
   }
 
   ClaimState get_state(const std::string& claim_id) {
@@ -130,7 +142,7 @@ TEST_F(ClaimMigrationTest, ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger) {
   append_update("job", "renew", R"(,"lease":"30s")");
   simulator.run_for(10s);
   isolate_mergers();
-  remove_claim_summary();
+  simulate_upgrade();
   ASSERT_THAT(run_call({.action = kRenew}), HasClaimError(ErrorCode::kUnavailable));
   simulator.run_for(1min);
   simulator.get_network().heal_all();
@@ -177,8 +189,8 @@ TEST_F(ClaimMigrationTest, LeaseOfALongClaimOutlastsItsExpiredTake) {
   append_step("job", 1,
               fmt::format(R"(,"action":"renew","generation":1,"take_step":"0","taken_at":"{}","lease":"15s")",
                           format_timestamp(taken_at)));
-  simulator.run_for(12s);
-  remove_claim_summary();
+  simulator.run_for(10s);
+  simulate_upgrade();
   EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
   EXPECT_THAT(run_call({.action = kRenew}), HasVerdict(kApplied));
   EXPECT_THAT(run_call({.action = kRenew, .claim_id = "ended"}), HasClaimError(ErrorCode::kLeaseLost));

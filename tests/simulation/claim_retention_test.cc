@@ -144,6 +144,19 @@ TEST_F(ClaimLossRetentionTest, ClaimSurvivesAnOutageOfTheMergersAfterALossIsAcce
   expect_claim_is_held();
 }
 
+TEST_F(ClaimLossRetentionTest, FullLoadSkipsDeletedEvents) {
+  const Timestamp taken_at = list_claims().claims.at(0).record.taken_at;
+  while (is_stored(taken_at)) {
+    simulator.run_for(5s);
+    ASSERT_THAT(run_call({.action = kRenew}), HasVerdict(kApplied));
+  }
+  simulator.run_for(3s);
+  wipe_keepers();
+  simulator.run_for(1min);
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  expect_claim_is_held();
+}
+
 TEST_F(ClaimLossRetentionTest, AbandonedClaimEndsAfterALossIsAccepted) {
   const Timestamp taken_at = list_claims().claims.at(0).record.taken_at;
   wipe_keepers();
