@@ -1,21 +1,45 @@
 """Samples the processes of a local benchmark, to show which resource limits its latency."""
 
+import argparse
 import contextlib
 import re
+import subprocess
 import time
 import urllib.request
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 METRIC_PATTERN = re.compile(r"^storylog_(\S+) (\S+)$", re.MULTILINE)
+_Sample = TypeVar("_Sample")
 
 
 @dataclass(frozen=True)
 class Sample:
     time: float
     counters_by_process: dict[str, dict[str, float]]
+
+
+def wait_for_exit(process: subprocess.Popen[bytes], timeout_seconds: float) -> bool:
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        process.wait(timeout_seconds)
+    return process.returncode is not None
+
+
+def sample_measured_time(
+    bench: subprocess.Popen[bytes], bench_arguments: list[str], setup_seconds: float, read_sample: Callable[[], _Sample]
+) -> tuple[_Sample, _Sample] | None:
+    """Samples in the middle of the measured time and shortly before its end. Returns None if `bench` exits earlier."""
+    parser = argparse.ArgumentParser(allow_abbrev=False)
+    for option, default in (("--warmup", "2s"), ("--duration", "10s")):
+        parser.add_argument(option, default=default, type=lambda text: float(text.removesuffix("s")))
+    times = parser.parse_known_args(bench_arguments)[0]
+    if wait_for_exit(bench, setup_seconds + times.warmup + times.duration / 2):
+        return None
+    first_sample = read_sample()
+    return None if wait_for_exit(bench, times.duration / 2 - 0.5) else (first_sample, read_sample())
 
 
 def read_thread_counters(pid: int) -> dict[str, float]:

@@ -14,7 +14,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from run_local import BINARY, CHRONICLE, run_storylog, start_cluster, wait_for_exit
+from node_figures import wait_for_exit
+from run_local import BINARY, CHRONICLE, run_storylog, start_cluster
 from run_scenarios import format_figures
 
 HOT_STORY = f"{CHRONICLE}/hot"

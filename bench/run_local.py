@@ -18,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 from cpu_affinity import assign_cores
-from node_figures import format_node_figures, take_sample
+from node_figures import format_node_figures, sample_measured_time, take_sample, wait_for_exit
 
 BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog"
 CHRONICLE = "bench"
@@ -61,12 +61,6 @@ def start_cluster(arguments: argparse.Namespace) -> Iterator[dict[str, int]]:
             subprocess.call([BINARY, "local", "stop", "--directory", directory], stdout=subprocess.DEVNULL)
 
 
-def wait_for_exit(process: subprocess.Popen[bytes], timeout_seconds: float) -> bool:
-    with contextlib.suppress(subprocess.TimeoutExpired):
-        process.wait(timeout_seconds)
-    return process.returncode is not None
-
-
 def inject_fault(arguments: argparse.Namespace, pids: dict[str, int], bench: subprocess.Popen[bytes]) -> None:
     if wait_for_exit(bench, arguments.fault_after_seconds):
         sys.exit(f"the benchmark ended before --fault-after-seconds={arguments.fault_after_seconds}")
@@ -86,18 +80,12 @@ def inject_fault(arguments: argparse.Namespace, pids: dict[str, int], bench: sub
 def print_node_figures(
     arguments: argparse.Namespace, bench_arguments: list[str], processes: list[subprocess.Popen[bytes]]
 ) -> None:
-    """Covers the second half of the measured time, except for its end."""
-    parser = argparse.ArgumentParser(allow_abbrev=False)
-    for option, default in (("--warmup", "2s"), ("--duration", "10s")):
-        parser.add_argument(option, default=default, type=lambda text: float(text.removesuffix("s")))
-    times = parser.parse_known_args(bench_arguments)[0]
-    samples = []
     setup_seconds = SETUP_SECONDS if len(processes) > 1 else 0
-    for delay_seconds in (setup_seconds + times.warmup + times.duration / 2, times.duration / 2 - 0.5):
-        if wait_for_exit(processes[0], delay_seconds):
-            return
-        samples.append(take_sample(arguments.nodes, [process.pid for process in processes]))
-    print(json.dumps({"node_figures": format_node_figures(*samples)}), flush=True)
+    pids = [process.pid for process in processes]
+    if samples := sample_measured_time(
+        processes[0], bench_arguments, setup_seconds, lambda: take_sample(arguments.nodes, pids)
+    ):
+        print(json.dumps({"node_figures": format_node_figures(*samples)}), flush=True)
 
 
 def list_process_arguments(process_count: int, result_directory: str) -> list[list[str]]:

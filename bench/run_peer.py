@@ -15,9 +15,11 @@ import subprocess
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 from cpu_affinity import assign_cores
+from node_figures import read_thread_counters, sample_measured_time
 
 BINARY = Path(__file__).resolve().parents[1] / "build/release/bin/storylog-peer-bench"
 HOST = "127.0.0.1"
@@ -83,7 +85,8 @@ def make_valkey_config(port: int, io_thread_count: int) -> str:
     """
 
 
-def start_valkey(servers: ServerGroup, shard_count: int, io_thread_count: int) -> list[int]:
+def start_valkey(servers: ServerGroup, shard_count: int, io_thread_count: int) -> tuple[list[int], list[int]]:
+    """Returns the ports of the primaries, and those of their replicas."""
     ports = find_free_ports(2 * shard_count)
     primary_ports = ports[:shard_count]
     for primary_port, replica_port in zip(primary_ports, ports[shard_count:], strict=True):
@@ -93,7 +96,7 @@ def start_valkey(servers: ServerGroup, shard_count: int, io_thread_count: int) -
         servers.start_server("valkey-server", config, replica_port, b"PING\r\n", b"PONG")
     for replica_port in ports[shard_count:]:
         servers.wait_for_reply(replica_port, b"INFO replication\r\n", b"link_status:up")
-    return primary_ports
+    return primary_ports, ports[shard_count:]
 
 
 def supports_nats_fsync() -> bool:
@@ -123,19 +126,44 @@ def start_nats(servers: ServerGroup) -> list[int]:
     return client_ports
 
 
+def print_thread_figures(bench: subprocess.Popen[bytes], server_pids: list[int], bench_arguments: list[str]) -> None:
+    """Prints the cores that each side used, and the highest share of time in which one of its threads was runnable."""
+    pids_by_role = {"server": server_pids, "driver": [bench.pid]}
+
+    def sample_roles() -> tuple[float, dict[str, Counter[str]]]:
+        counters: dict[str, Counter[str]] = {role: Counter() for role in pids_by_role}
+        for role, pids in pids_by_role.items():
+            for pid in pids:
+                counters[role].update(read_thread_counters(pid))
+        return time.monotonic(), counters
+
+    if samples := sample_measured_time(bench, bench_arguments, 0, sample_roles):
+        (start_time, first), (end_time, last) = samples
+        figures = []
+        for role in pids_by_role:
+            rates = {name: (value - first[role][name]) / (end_time - start_time) for name, value in last[role].items()}
+            busiest_rate = max(rate for name, rate in rates.items() if name.startswith("thread"))
+            figures.append(f"{role}={rates['run']:.1f}+{rates['wait']:.1f} busiest-{role}={busiest_rate:.2f}")
+        print(json.dumps({"node_figures": " ".join(figures)}), flush=True)
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("peer", choices=["valkey", "nats"])
     parser.add_argument("--shards", type=int, default=8, help="Valkey primaries or NATS streams")
     parser.add_argument("--io-threads", type=int, default=1, help="I/O threads of each Valkey server")
     parser.add_argument("--pin", type=int, metavar="CORES", help="reserve this many cores for the benchmark")
+    parser.add_argument("--follow-replicas", action="store_true", help="Valkey's followers read from the replicas")
+    parser.add_argument("--node-figures", action="store_true", help="print the CPU use of the servers and the driver")
     arguments, bench_arguments = parser.parse_known_args()
     if not shutil.which(f"{arguments.peer}-server"):
         parser.error(f"{arguments.peer}-server is not on PATH")
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with ServerGroup() as servers:
         if arguments.peer == "valkey":
-            ports = start_valkey(servers, arguments.shards, arguments.io_threads)
+            ports, replica_ports = start_valkey(servers, arguments.shards, arguments.io_threads)
+            if arguments.follow_replicas:
+                bench_arguments += [f"--replica={HOST}:{port}" for port in replica_ports]
         else:
             ports = start_nats(servers)
             bench_arguments.append(f"--streams={arguments.shards}")
@@ -145,6 +173,8 @@ def main() -> int:
         servers.callback(bench.kill)
         if arguments.pin:
             assign_cores({bench.pid: arguments.pin}, [process.pid for process in servers.processes.values()])
+        if arguments.node_figures:
+            print_thread_figures(bench, [process.pid for process in servers.processes.values()], bench_arguments)
         return bench.wait()
 
 

@@ -15,13 +15,15 @@ std::string make_operation_id(size_t event_index) { return fmt::format("{:08}", 
 class MessageSink final : public EventSink {
  public:
   MessageSink(Runtime& runtime, MessageLog& log, std::string story, MessageFormat format)
-      : runtime_(runtime), log_(log), story_(std::move(story)), format_(format) {}
+      : runtime_(runtime), log_(log), story_(std::move(story)), format_(format), linger_timer_(runtime.create_timer()) {}
 
   void append_event(const NewEvent& event, AppendCallback callback) override {
     append_event_record(records_, {{}, make_operation_id(callbacks_.size()), event.kind, event.run_id, event.payload});
     callbacks_.push_back(std::move(callback));
     if (callbacks_.size() >= format_.max_event_count) {
       publish_records();
+    } else if (callbacks_.size() == 1 && format_.linger > 0ns) {
+      linger_timer_->start(format_.linger, [this] { publish_records(); });
     } else if (callbacks_.size() == 1) {
       runtime_.post_task([this] { publish_records(); });
     }
@@ -45,6 +47,7 @@ class MessageSink final : public EventSink {
   MessageLog& log_;
   const std::string story_;
   const MessageFormat format_;
+  const std::unique_ptr<Timer> linger_timer_;
   std::string records_;
   std::vector<AppendCallback> callbacks_;
 };

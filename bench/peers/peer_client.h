@@ -22,13 +22,14 @@ class MessageLog {
 
 struct MessageFormat {
   uint64_t max_event_count = 1;
+  Duration linger{};  // From a message's first event until it is sent, unless it becomes full.
   bool is_compressed = false;  // With zstd, at storylog's level.
 };
 
-// The appends of one loop iteration share messages. Filters are unsupported.
+// The appends of one loop iteration, or of `format.linger`, share messages. Filters are unsupported.
 std::unique_ptr<LogClient> create_peer_client(Runtime& runtime, std::unique_ptr<MessageLog> log, MessageFormat format);
 
-// Returns the number at the end of a name. Placing stories by it spreads the busiest ones evenly over shards.
+// Returns the number at the end of a name. That of a Zipf story is its rank.
 size_t parse_name_index(const std::string& name);
 
 }  // namespace storylog::bench

@@ -13,6 +13,7 @@ namespace {
 struct PeerArguments {
   cli::LoadArguments load;
   std::vector<Address> addresses;
+  std::vector<Address> replica_addresses;
   std::vector<std::string> server_pids;
   MessageFormat format;
   uint64_t stream_count = 8;
@@ -39,13 +40,13 @@ class ProcessUsageMonitor final : public UsageMonitor {
 
 class PeerTarget : public BenchTarget {
  public:
-  using LogFactory = std::unique_ptr<MessageLog> (*)(Runtime&, const std::vector<Address>&);
+  using LogFactory = std::function<std::unique_ptr<MessageLog>(Runtime&)>;
 
-  PeerTarget(const PeerArguments& arguments, LogFactory create_log, std::vector<Address> shard_addresses)
-      : arguments_(arguments), create_log_(create_log), shard_addresses_(std::move(shard_addresses)) {}
+  PeerTarget(const PeerArguments& arguments, LogFactory create_log)
+      : arguments_(arguments), create_log_(std::move(create_log)) {}
 
   std::unique_ptr<LogClient> create_client(ThreadContext& context) override {
-    return create_peer_client(context.runtime, create_log_(context.runtime, shard_addresses_), arguments_.format);
+    return create_peer_client(context.runtime, create_log_(context.runtime), arguments_.format);
   }
 
   ActivityList create_monitors(ThreadContext& context, uint32_t /*process_index*/) override {
@@ -59,25 +60,33 @@ class PeerTarget : public BenchTarget {
  protected:
   const PeerArguments& arguments_;
   const LogFactory create_log_;
-  const std::vector<Address> shard_addresses_;
 };
 
 class ValkeyTarget final : public PeerTarget {
  public:
-  explicit ValkeyTarget(const PeerArguments& arguments)
-      : PeerTarget(arguments, create_valkey_log, arguments.addresses) {}
+  using PeerTarget::PeerTarget;
 
   ActivityList create_probes(ThreadContext& context, const ThreadAssignment& assignment) override {
     ActivityList pollers;
-    for (const uint32_t index : assignment.list_indexes(shard_addresses_.size())) {
-      pollers.push_back(create_replica_poller(context.runtime, shard_addresses_[index]));
+    for (const uint32_t index : assignment.list_indexes(arguments_.addresses.size())) {
+      pollers.push_back(create_replica_poller(context.runtime, arguments_.addresses[index]));
     }
     return pollers;
   }
 };
 
 cli::ExitStatus run_valkey(const PeerArguments& arguments, cli::Output& output) {
-  ValkeyTarget target(arguments);
+  const std::vector<Address>& read_addresses =
+      arguments.replica_addresses.empty() ? arguments.addresses : arguments.replica_addresses;
+  if (read_addresses.size() != arguments.addresses.size()) {
+    return output.report_usage_error("give one --replica for each --address, or none");
+  }
+  std::vector<ValkeyServers> shards;
+  for (size_t index = 0; index < read_addresses.size(); ++index) {
+    shards.push_back({arguments.addresses[index], read_addresses[index]});
+  }
+  const std::vector<ValkeyServers> servers_by_story = place_stories(shards, arguments.load.workload);
+  ValkeyTarget target(arguments, [&](Runtime& runtime) { return create_valkey_log(runtime, servers_by_story); });
   return run_load(arguments.load, target, output);
 }
 
@@ -85,7 +94,7 @@ cli::ExitStatus run_nats(const PeerArguments& arguments, cli::Output& output) {
   if (arguments.stream_count == 0) return output.report_usage_error("--streams must be positive");
   const Result<std::vector<Address>> leaders = create_nats_streams(arguments.addresses, arguments.stream_count);
   if (!leaders) return output.report_error(leaders.error());
-  PeerTarget target(arguments, create_nats_log, *leaders);
+  PeerTarget target(arguments, [&](Runtime& runtime) { return create_nats_log(runtime, *leaders); });
   return run_load(arguments.load, target, output);
 }
 
@@ -97,6 +106,7 @@ void add_peer_options(cli::Command& command, PeerArguments& arguments) {
   command.add_required_option("--address", arguments.addresses, "A Valkey primary or a NATS server; repeatable");
   command.add_option("--server-pid", arguments.server_pids, "A process whose CPU time counts; repeatable");
   command.add_option("--events-per-message", arguments.format.max_event_count, "Pack up to this many events together");
+  command.add_option("--linger", arguments.format.linger, "How long a message waits for more events");
   command.add_flag("--compress", arguments.format.is_compressed, "Compress each message with zstd");
   add_load_options(command, arguments.load);
 }
@@ -104,7 +114,10 @@ void add_peer_options(cli::Command& command, PeerArguments& arguments) {
 void declare_peer_commands(cli::Command& root) {
   set_log_level(LogLevel::kWarning);
   cli::Command& valkey = root.add_subcommand("valkey", "Load Valkey streams");
-  add_peer_options(valkey, valkey.set_action(run_valkey));
+  PeerArguments& valkey_arguments = valkey.set_action(run_valkey);
+  add_peer_options(valkey, valkey_arguments);
+  valkey.add_option("--replica", valkey_arguments.replica_addresses,
+                    "The replica of each --address, from which its followers then read; repeatable");
   cli::Command& nats = root.add_subcommand("nats", "Load NATS JetStream");
   PeerArguments& nats_arguments = nats.set_action(run_nats);
   add_peer_options(nats, nats_arguments);
