@@ -57,12 +57,16 @@ class TextBuffer {
   template <typename Function>
   void write_bytes(size_t max_bytes, const Function& write) {
     if (bytes_.size() - size_bytes_ < max_bytes) [[unlikely]]
-      bytes_.resize(2 * bytes_.size() + max_bytes, boost::container::default_init);
+      grow_buffer(max_bytes);
     size_bytes_ = write(bytes_.data() + size_bytes_) - bytes_.data();
   }
 
  private:
   static constexpr size_t kInlineBytes = 4096;
+
+  [[gnu::noinline]] void grow_buffer(size_t added_bytes) {
+    bytes_.resize(2 * bytes_.size() + added_bytes, boost::container::default_init);
+  }
 
   boost::container::small_vector<char, kInlineBytes> bytes_{kInlineBytes, boost::container::default_init};
   size_t size_bytes_ = 0;
@@ -83,7 +87,7 @@ class JsonEncoder {
   std::string_view get_text() const { return text_.get_text(); }
   bool has_non_finite_number() const { return has_non_finite_number_; }
 
-  void append_value(PyObject* value) {
+  [[gnu::flatten]] void append_value(PyObject* value) {
     if (PyUnicode_Check(value)) return append_text(value);
     if (value == Py_None || PyBool_Check(value)) {
       text_ += value == Py_None ? "null" : value == Py_True ? "true" : "false";
@@ -125,9 +129,12 @@ class JsonEncoder {
       text_ += escaped_text_;
       return;
     }
-    text_ += '"';
-    text_ += text;
-    text_ += '"';
+    text_.write_bytes(text.size() + 2, [=](char* output) {
+      *output = '"';
+      output = std::ranges::copy(text, output + 1).out;
+      *output = '"';
+      return output + 1;
+    });
   }
 
   template <typename Number>
@@ -158,7 +165,7 @@ class JsonEncoder {
     if (std::abs(value) < 1e16 && value == std::trunc(value)) text_ += ".0";
   }
 
-  void append_nested_value(PyObject* value) {
+  [[gnu::noinline]] void append_nested_value(PyObject* value) {
     if (std::ranges::find(ancestors_, value) != ancestors_.end()) throw py::value_error("Circular reference detected");
     const RecursionGuard guard;
     ancestors_.push_back(value);
