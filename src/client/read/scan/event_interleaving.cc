@@ -21,8 +21,15 @@ size_t move_first_event(InterleavedInput& input, EventBatch& batch) {
   const auto& page = input.buffer->get_first_page();
   if (std::exchange(input.retained_page, page.get()) != page.get()) batch.buffers.push_back(page);
   const EventView& event = input.buffer->get_first_event();
-  batch.events.push_back({event.timestamp, page->story_path, event.operation_id, event.kind, event.run_id,
-                          event.payload, /*provisional=*/false, event.occurred_at});
+  // Copying a temporary Event would take longer than the rest of the interleaving.
+  Event& added = batch.events.emplace_back();
+  added.timestamp = event.timestamp;
+  added.story = page->story_path;
+  added.operation_id = event.operation_id;
+  added.kind = event.kind;
+  added.run_id = event.run_id;
+  added.payload = event.payload;
+  if (event.occurred_at) added.occurred_at = *event.occurred_at;
   const size_t size_bytes = event.get_record_size();
   input.buffer->pop_event();
   return size_bytes;

@@ -11,12 +11,17 @@ constexpr size_t kMinPageBytes = 2 * kKiB;
 constexpr size_t kPageGrowthFactor = 4;
 constexpr size_t kPrefetchPageCount = 2;
 
-std::vector<uint32_t> compute_record_offsets(std::span<const RecordLocation> locations, size_t page_bytes) {
+std::vector<uint32_t> compute_record_offsets(std::span<const RecordLocation> locations, std::string_view records) {
   std::vector<uint32_t> offsets;
+  if (locations.empty()) {
+    for (size_t offset = 0; offset < records.size(); offset += decode_record_size(records.data() + offset))
+      offsets.push_back(offset);
+    return offsets;
+  }
   offsets.reserve(locations.size());
   size_t offset = 0;
   for (const RecordLocation& location : locations) {
-    if (offset >= page_bytes) break;
+    if (offset >= records.size()) break;
     offsets.push_back(offset);
     offset += location.size;
   }
@@ -89,7 +94,7 @@ void PageBuffer::append_valid_page(SharedBytes records, std::span<const RecordLo
   usage_.last_page_bytes += records.size() - std::exchange(last_page_bytes_, records.size());
   size_bytes_ += records.size();
   usage_.buffered_bytes += records.size();
-  std::vector<uint32_t> offsets = compute_record_offsets(locations, records.size());
+  std::vector<uint32_t> offsets = compute_record_offsets(locations, records.view());
   pages_.push_back(std::make_shared<const Page>(Page{get_story_path(), std::move(records), std::move(offsets)}));
   if (pages_.size() == 1) start_first_page();
   report_first_event();

@@ -30,7 +30,7 @@ class PageBuffer : public VerdictTracker::Source {
   struct Page {
     std::string story_path;
     SharedBytes records;
-    std::vector<uint32_t> prefetch_offsets;  // Of the records, if they are known.
+    std::vector<uint32_t> prefetch_offsets;  // Of the records.
 
     // Another core wrote the records, and iterating over them would wait for one header at a time.
     [[gnu::always_inline]] void prefetch_header(size_t record_index) const {
@@ -75,7 +75,8 @@ class PageBuffer : public VerdictTracker::Source {
   void pop_event() {
     const char* next_record = first_event_.payload.end();
     if (next_record == pages_.front()->records.view().end()) return pop_page();
-    first_event_ = decode_event_record(next_record);
+    // An assignment would copy a temporary, with loads that stall on the narrower stores before them.
+    new (&first_event_) EventView(decode_event_record(next_record));
     pages_.front()->prefetch_header(++first_event_index_ + kPrefetchDistance);
   }
   void report_first_event() { set_first_buffered(is_empty() ? std::nullopt : std::optional(first_event_.timestamp)); }
