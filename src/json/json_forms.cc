@@ -9,6 +9,11 @@
 namespace storylog {
 namespace {
 
+// A timestamp has no character that needs an escape.
+void append_timestamp(std::string& output, Timestamp timestamp) {
+  output.append(1, '"').append(format_timestamp(timestamp)).append(1, '"');
+}
+
 void append_optional_string(std::string& output, std::string_view text) {
   if (!text.empty()) return append_json_string(output, text);
   output += "null";
@@ -36,12 +41,12 @@ json::array encode_lost_ranges(const std::vector<LostRange>& ranges) {
 }
 
 void append_event_json(std::string& output, const Event& event) {
-  append_json_string(output += R"({"timestamp":)", format_timestamp(event.timestamp));
+  append_timestamp(output += R"({"timestamp":)", event.timestamp);
   append_json_string(output += R"(,"story":)", event.story);
   append_json_string(output += R"(,"operation_id":)", event.operation_id);
   append_optional_string(output += R"(,"kind":)", event.kind);
   append_optional_string(output += R"(,"run_id":)", event.run_id);
-  if (event.occurred_at) append_json_string(output += R"(,"occurred_at":)", format_timestamp(*event.occurred_at));
+  if (event.occurred_at) append_timestamp(output += R"(,"occurred_at":)", *event.occurred_at);
   if (is_valid_utf8(event.payload)) {
     append_json_string(output += R"(,"payload":)", event.payload);
   } else {

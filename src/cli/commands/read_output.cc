@@ -1,12 +1,21 @@
 #include "cli/commands/read_output.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include "core/format.h"
+#include "core/units.h"
 #include "json/json_forms.h"
 
 namespace storylog::cli {
 namespace {
 
-constexpr size_t kPendingBatchCount = 4;
+constexpr size_t kPendingBatchCount = 8;
+constexpr int kLargePipeBytes = kMiB;  // The default limit for an unprivileged process.
+
+// The default pipe holds about 50 events, and its two ends would spend most of a replay waking each other.
+// The call fails without harm if standard output is not a pipe, or if the user's pipes have reached their limit.
+void enlarge_output_pipe() { ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kLargePipeBytes); }
 
 std::string describe_event(const Event& event) {
   std::string text = fmt::format("{} {}", event.timestamp, event.story);
@@ -70,6 +79,7 @@ void write_batch(const FormattedBatch& formatted, Output& output) {
   for (const LostRange& range : batch.lost_ranges) {
     if (!output.is_json()) output.write_line(fmt::format("lost: {} [{}, {})", range.story, range.start, range.end));
   }
+  if (formatted.event_lines.size() >= kLargePipeBytes) enlarge_output_pipe();
   if (!batch.events.empty()) output.write_line(formatted.event_lines);
   if (batch.verdict) output.write_result(encode_verdict(*batch.verdict), describe_verdict(*batch.verdict));
 }
