@@ -15,7 +15,11 @@ std::string make_operation_id(size_t event_index) { return fmt::format("{:08}", 
 class MessageSink final : public EventSink {
  public:
   MessageSink(Runtime& runtime, MessageLog& log, std::string story, MessageFormat format)
-      : runtime_(runtime), log_(log), story_(std::move(story)), format_(format), linger_timer_(runtime.create_timer()) {}
+      : runtime_(runtime),
+        log_(log),
+        story_(std::move(story)),
+        format_(format),
+        linger_timer_(runtime.create_timer()) {}
 
   void append_event(const NewEvent& event, AppendCallback callback) override {
     append_event_record(records_, {{}, make_operation_id(callbacks_.size()), event.kind, event.run_id, event.payload});

@@ -22,7 +22,7 @@ class MessageLog {
 
 struct MessageFormat {
   uint64_t max_event_count = 1;
-  Duration linger{};  // From a message's first event until it is sent, unless it becomes full.
+  Duration linger{};           // From a message's first event until it is sent, unless it becomes full.
   bool is_compressed = false;  // With zstd, at storylog's level.
 };
 

@@ -166,7 +166,8 @@ class ReplicaPoller final : public Activity {
   void start_run() override {
     timer_.emplace(runtime_, 1ms, [this] {
       // Waiting for more replicas than exist makes the primary ask its replica every time, without any write.
-      if (connection_.get_pending_count() < 2) connection_.send_command({"WAIT", "2", "1"}, [](size_t, std::string_view, bool) {});
+      if (connection_.get_pending_count() < 2)
+        connection_.send_command({"WAIT", "2", "1"}, [](size_t, std::string_view, bool) {});
     });
   }
   bool is_finished() override { return true; }

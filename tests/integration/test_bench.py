@@ -163,7 +163,10 @@ def test_local_script_kills_a_keeper_and_cleans_up(tmp_path):
     assert summary["events_checked_by_digest"] > 0
 
 
-@pytest.mark.parametrize(("peer", "flags"), [("valkey", []), ("valkey", ["--compress"]), ("valkey", ["--follow-replicas", "--linger=5ms"]), ("nats", [])])
+@pytest.mark.parametrize(
+    ("peer", "flags"),
+    [("valkey", []), ("valkey", ["--compress"]), ("valkey", ["--follow-replicas", "--linger=5ms"]), ("nats", [])],
+)
 def test_peer_script_verifies_the_same_load(peer, flags, tmp_path):
     if not shutil.which(f"{peer}-server"):
         pytest.skip(f"{peer}-server is not on PATH")
