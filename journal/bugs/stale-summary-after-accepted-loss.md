@@ -14,6 +14,18 @@ A replay notices an outdated record because the file is missing.
 | Keepers report their last acceptance, and a tier read passes it on | Reaches a merger that was cut off too, but not through a lagging replica. Two more fields on the path of every read |
 | **The command makes every live merger read the record** | Chosen. One request for each merger, only in stories with abandoned segments |
 
-A merger that is cut off during the command keeps its record until a read needs a later range or a missing file. Until then it can confirm the rows from before the loss.
+**A merger that missed the request** kept its record until a read needed a later range or a missing file, in an idle story indefinitely, and also after its link had healed. An independent
+test judged that a wrong answer. The rows of the old range are the final ones, but the manual promises `DATA_LOSS`, and a complete summary could count a resent event twice.
+
+| Option | Verdict |
+|---|---|
+| Repeat the request until each merger has replied | Does nothing while the cut lasts, and ends with its sender |
+| Fail the command until then | A dead merger is the usual reason for the command |
+| **`RecordValidator`: a summary needs a record that is at most 2 s old** | Chosen. That is how long the command waits for a silent merger. It costs one batched etcd read for each story, merger and 2 s of summaries |
+
+If no merger reaches etcd or a coordinator, a repetition waits for its `timeout` and then reads all events. Without mergers it fails after two timeouts instead of one.
+A coordinator's mirror counts as a refresh, so a merger and a coordinator that are cut off together can still confirm the old rows until the cut ends. A replay is unchanged: it notices the missing file,
+unless the merger has cached all of the blocks that it needs.
 
 **Test.** `SummaryTest.NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss`. Without the fix, two of three mergers confirmed the lost range.
+`MergerThatMissedAnAcceptedLossSummarizesNoLostRange` and `IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator`.

@@ -164,7 +164,11 @@ void SummaryReader::start_cached_pass() {
 
 void SummaryReader::confirm_cached_range() {
   confirmation_reader_->read_batch([this](const Result<EventBatch>& batch) {
-    if (!batch) return handle_error(batch.error());
+    if (!batch) {
+      // Unlike a confirmation, a whole pass works while no merger can refresh its catalog record.
+      session_.get_read_state().summaries.erase(cache_key_);
+      return start_pass(options_.end);
+    }
     const std::optional<Verdict>& verdict = batch->verdict;
     if (!verdict) return confirm_cached_range();
     if (!verdict->complete || has_omissions(*verdict) || verdict->start != cached_->start) {

@@ -73,11 +73,10 @@ void refresh_catalog_record(Tiers& tiers, StoryId story, Callback<CatalogRecordP
 }
 
 void refresh_all_catalog_records(Tiers& tiers, StoryId story, const Task& on_done) {
-  constexpr Duration kTimeout = 2s;
   std::vector<NodeStatus> mergers = tiers.directory.get_mergers();
   std::erase_if(mergers, [](const NodeStatus& merger) { return !merger.is_live; });
   const auto send_request = [=, &tiers](size_t index, const Task& on_replied) {
-    tiers.get_rpc_client().call(mergers[index].node.address, RefreshCatalogRecordRequest{story}, kTimeout,
+    tiers.get_rpc_client().call(mergers[index].node.address, RefreshCatalogRecordRequest{story}, kMaxCatalogRecordAge,
                                 [on_replied](const Result<EmptyReply>& /*reply*/) { on_replied(); });
   };
   run_concurrent_loop(tiers.runtime, mergers.size(), SIZE_MAX, send_request, on_done);

@@ -29,13 +29,19 @@ Result<void> validate_request(const ReadTierRequest& request) {
   return validate_filter(request.filter);
 }
 
+// A client confirms the range of a cached summary by a read that selects no event.
+bool is_confirmation(const ReadTierRequest& request) {
+  return request.selection.mode == SelectionMode::kOperationIds && request.selection.operation_ids.empty();
+}
+
 }  // namespace
 
 TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber& scrubber)
     : tiers_(tiers),
       requests_(tiers.runtime, scans, std::bind_front(&TierReadService::send_page, this)),
       scrubber_(scrubber),
-      tail_probe_(tiers) {
+      tail_probe_(tiers),
+      record_validator_(tiers) {
   tiers.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
   tiers.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
   register_catalog_refresh_handler(tiers);
@@ -44,7 +50,19 @@ TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber&
 void TierReadService::read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder) {
   if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
   if (request.position.timestamp >= request.end) return responder.send_reply({request.position});
-  requests_.add_request(request, responder);
+  if (!request.summary && !is_confirmation(request)) return requests_.add_request(request, responder);
+  record_validator_.validate_record(request.story,
+                                    std::bind_front(&TierReadService::read_summary, this, request, responder));
+}
+
+void TierReadService::read_summary(ReadTierRequest request, const Responder<ReadTierReply>& responder,
+                                   bool is_record_recent) {
+  if (!is_record_recent && is_confirmation(request)) {
+    return responder.send_error(
+        {ErrorCode::kUnavailable, "the merger cannot read the story's catalog record from etcd or a coordinator"});
+  }
+  if (!is_record_recent) request.summary.reset();  // The events need their files, unlike cached statistics.
+  requests_.add_request(std::move(request), responder);
 }
 
 void TierReadService::send_page(const ReadTierRequest& request, const Result<TierPage>& page,

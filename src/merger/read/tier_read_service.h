@@ -3,6 +3,7 @@
 #include "merger/maintenance/archive_scrubber.h"
 #include "merger/read/empty_tail_probe.h"
 #include "merger/read/page_request_table.h"
+#include "merger/read/record_validator.h"
 
 namespace storylog {
 
@@ -13,6 +14,7 @@ class TierReadService {
 
  private:
   void read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder);
+  void read_summary(ReadTierRequest request, const Responder<ReadTierReply>& responder, bool is_record_recent);
   void send_page(const ReadTierRequest& request, const Result<TierPage>& page,
                  const Responder<ReadTierReply>& responder);
   void read_empty_tail(const ReadTierRequest& request, const ReadTierReply& reply,
@@ -24,6 +26,7 @@ class TierReadService {
   PageRequestTable requests_;
   ArchiveScrubber& scrubber_;
   EmptyTailProbe tail_probe_;
+  RecordValidator record_validator_;
 };
 
 }  // namespace storylog

@@ -102,6 +102,18 @@ class SummaryTest : public TierCluster {
     simulator_.run_for(30s);
   }
 
+  // Clients and keepers still reach the merger.
+  void cut_off_from_servers(const std::string& merger) {
+    std::vector<std::string> peers = {SimulatedMetadata::kMachineName};
+    for (const Host& host : cluster_->get_hosts()) {
+      if (host.role != NodeRole::kKeeper && host.get_name() != merger) peers.push_back(host.get_name());
+    }
+    for (const std::string& peer : peers) {
+      simulator_.get_network().cut_link(merger, peer);
+      simulator_.get_network().cut_link(peer, merger);
+    }
+  }
+
   Result<Summary> summarize_source(const SummaryOptions& options, const std::string& source = kStoryPath) {
     std::optional<SummaryReader> reader;
     return wait_for_result<Summary>(
@@ -336,6 +348,51 @@ TEST_F(SummaryTest, NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss) {
   }
   const Result<Summary> summary = summarize_source(by_run_);
   EXPECT_TRUE(!summary && summary.error().code == ErrorCode::kDataLoss);
+}
+
+TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
+  create_stories();
+  archive_rounds(5, 50);
+  const Extent lost = get_catalog_record().extents.at(2);
+  const NodeEndpoint merger = layout_.mergers.back();
+  const ReadTierRequest confirmation{.story = layout_.story.id,
+                                     .position = {lost.start},
+                                     .end = lost.end,
+                                     .selection = {.mode = SelectionMode::kOperationIds}};
+  const auto confirm_range = [&] {
+    return wait_for_result<ReadTierReply>(
+        [&](auto callback) { session_->get_rpc_client().call(merger.address, confirmation, 10s, callback); });
+  };
+  ASSERT_TRUE(confirm_range());
+  cut_off_from_servers(merger.name);
+  simulator_.run_for(10s);
+  for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
+  AcceptStoryLossRequest acceptance{kStoryPath};
+  acceptance.object_keys = {make_archive_key(lost)};
+  send_request(acceptance);
+  ASSERT_TRUE(get_catalog_record().extents.at(2).is_lost);
+  const Result<ReadTierReply> during_cut = confirm_range();
+  EXPECT_TRUE(!during_cut && during_cut.error().code == ErrorCode::kUnavailable);
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  const Result<ReadTierReply> after_cut = confirm_range();
+  EXPECT_TRUE(!after_cut && after_cut.error().code == ErrorCode::kDataLoss);
+}
+
+TEST_F(SummaryTest, IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator) {
+  create_stories();
+  archive_rounds(5, 50);
+  for (const NodeEndpoint& merger : layout_.mergers) {
+    const ReadTierRequest request{.story = layout_.story.id, .position = {layout_.story.created_at}, .end = end_};
+    ASSERT_TRUE(wait_for_result<ReadTierReply>(
+        [&](auto callback) { session_->get_rpc_client().call(merger.address, request, 10s, callback); }));
+  }
+  SummaryOptions options = by_run_;
+  options.end = end_;
+  ASSERT_TRUE(expect_exact_summary(options).complete);
+  for (const NodeEndpoint& merger : layout_.mergers) cut_off_from_servers(merger.name);
+  simulator_.run_for(3s);
+  EXPECT_TRUE(expect_exact_summary(options).complete);
 }
 
 TEST_F(SummaryTest, RefusesOnlyLargeSummariesWhileOtherReadsHoldTheBudget) {
