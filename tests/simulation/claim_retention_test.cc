@@ -1,4 +1,7 @@
 // A claim whose lease is paused outlasts its story's retention, whatever else happens before a leader loads it.
+#include <array>
+#include <random>
+
 #include "schema/keeper_control_messages.h"
 #include "simulation/claim_leader_fixture.h"
 #include "simulation/harness/cluster_operator.h"
@@ -199,6 +202,52 @@ TEST_F(ClaimLossRetentionTest, FullLoadDoesNotReviveAnEndedClaim) {
   EXPECT_THAT(list_claims().claims, testing::IsEmpty());
   EXPECT_TRUE(is_stored(taken_at));
 }
+
+// The parameter is the seed of the faults.
+struct ClaimLossSequenceTest : ClaimLossRetentionTest, testing::WithParamInterface<int> {
+  void inject_fault(int index) {
+    const auto cut_power = [&](const char* name) { cluster.get_host(name).machine.cut_power(); };
+    const std::vector<Task> faults = {
+        [&] { wipe_keepers(); },
+        [&] { kill_leader(); },
+        [&] { reshard_story(1 + index % 3); },
+        [&] { list_claims(); },
+        [&] { cut_power("coordinator-0"); },
+        [&] {
+          std::ranges::for_each(std::array{"merger-0", "merger-1"}, cut_power);
+        },
+        [&] {
+          call_coordinator(SetRetentionRequest{kPath, 16s + 1s * (index % 40)});
+        },
+        [&] { append_event({}); },
+        [&] {
+          isolate_mergers();
+          simulator.run_for(30s);
+          simulator.get_network().heal_all();
+        },
+    };
+    faults[index % faults.size()]();
+  }
+};
+
+TEST_P(ClaimLossSequenceTest, OnlyThePausedLeaseOutlastsTheRetention) {
+  ASSERT_THAT(run_call({.claim_id = "released", .lease = 15s}), HasVerdict(kApplied));
+  ASSERT_THAT(run_call({.action = kRelease, .claim_id = "released"}), HasVerdict(kApplied));
+  simulator.run_for(3s);
+  wipe_keepers();
+  std::mt19937 generator(GetParam());
+  for (int step = 0; step < 8; ++step) {
+    inject_fault(static_cast<int>(generator() % 3600));
+    simulator.run_for(5s + 1s * (generator() % 30));
+  }
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  simulator.run_for(1ms * (generator() % 50));
+  if (generator() % 2 == 0) kill_leader();
+  expect_claim_is_held();
+  EXPECT_THAT(run_call({.claim_id = "released", .owner = "second", .lease = 15s}, 30s), HasVerdict(kApplied));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ClaimLossSequenceTest, testing::Range(0, 4));
 
 }  // namespace
 }  // namespace storylog::simulation
