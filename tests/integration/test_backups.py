@@ -166,8 +166,14 @@ def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_an
     cluster = start_cluster(settings=SETTINGS | {"tiers.archive_after": "100ms", "tiers.archive_grace": "100ms"})
     archive = cluster.directory / "archive"
     with storylog.connect(cluster.endpoint, timeout=60) as client:
-        end = append_events(client, "c/s")[-1][0] + 1
+        appended_events = append_events(client, "c/s")
+        end = appended_events[-1][0] + 1
+        wait_until_archived(client, "c/s", appended_events)
         wait_until_chronicle_archived(cluster, "c", end)
+        # A mirror from before the pack's publication would make the control incomplete instead of DATA_LOSS.
+        published_before = cluster.run_client_command("replay", "c/s").records[-1]["end"]
+        command = ["archive", "verify", f"--set=archive.directory={archive}"]
+        wait_until(lambda: (run_storylog(*command).record["verified_through"] or "") > published_before)
         expected_events = cluster.replay_events("c", f"--end={end}", "--wait=60s")
         packs = list_packs(archive)
         order = FIRST_DIRECTORIES + list_remaining_entries(archive)
@@ -190,9 +196,8 @@ def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_an
     for path in list_packs(control):
         if path.parts[1] == replaced_pack.parts[1] and parse_pack_rank(path) > parse_pack_rank(replaced_pack):
             (control / path).unlink()
-    # If the copied mirror precedes the pack's publication, the range reads as not archived yet.
-    outcome = replay_archive(control, "c", f"--end={end}").records[-1]
-    assert outcome.get("error", outcome.get("verdict")) in ("DATA_LOSS", "incomplete")
+    refusal = replay_archive(control, "c", f"--end={end}", expected_status=1)
+    assert refusal.records[-1]["error"] == "DATA_LOSS"
 
     for backup in (backups[0], tmp_path / "before-packs", backups[-1]):
         restore_archive(cluster, backup)
