@@ -22,6 +22,7 @@ SANITIZED_SIMULATION_COUNT ?= 1000
 SMALL_LIMITS_SIMULATION_COUNT ?= 2000
 FUZZ_SECONDS ?= 600
 CAMPAIGN_SECONDS ?= 3600
+CAMPAIGN = cd tests && PYTHONPATH=../$(BUILD_DIRECTORY)/python $(PYTHON) -m fault.campaign
 # `make test-simulation` runs new seeds for each commit, and the same ones in every run of one commit.
 COMMIT_SEED ?= $(shell echo $$((0x$$(git rev-parse HEAD | cut -c1-10))))
 NEW_SIMULATION_COUNT ?= 200
@@ -60,6 +61,7 @@ demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 .PHONY: build demo test test-cpp test-simulation fault-tools test-python test-sanitizers build-address build-thread fuzz soak
 .PHONY: package build-portable test-extras lint format tools peer-tools configure clean
 .PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools log-tools record-protocol
+.PHONY: check-promises
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -141,7 +143,7 @@ fuzz: build-address
 	rm -rf build/fuzz/quick
 	scripts/run-fuzzers $(JOBS) build/fuzz/quick -seed=1 -runs=30000
 
-soak: tools build-portable fault-tools build-address build-thread
+soak: tools build-portable python-test-programs build-address build-thread
 	$(PYTHON) -m pytest -m soak tests/packaging
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) simulation_runner
 	$(BUILD_DIRECTORY)/test_bin/simulation_runner --seed $(SEED) --count $(SIMULATION_COUNT) --jobs $(JOBS)
@@ -151,8 +153,12 @@ soak: tools build-portable fault-tools build-address build-thread
 	scripts/run-fuzzers $(JOBS) build/fuzz/soak -seed=$(SEED) -max_total_time=$(FUZZ_SECONDS)
 	STORYLOG_TEST_BUILD=build/address $(SANITIZED_PYTEST) $(SOAK_PYTHON_TESTS)
 	STORYLOG_TEST_BUILD=build/thread $(SANITIZED_PYTEST) $(SOAK_PYTHON_TESTS)
-	cd tests && PYTHONPATH=../$(BUILD_DIRECTORY)/python $(PYTHON) -m fault.campaign --seed $(SEED) \
-		--duration $(CAMPAIGN_SECONDS)
+	$(CAMPAIGN) --seed $(SEED) --duration $$(($(CAMPAIGN_SECONDS) / 2))
+	$(CAMPAIGN) --seed $$(($(SEED) + 1000)) --duration $$(($(CAMPAIGN_SECONDS) / 2)) --secure --upgrade
+
+# Records clients under random faults, with TLS and a rolling upgrade, and checks the records against the promises.
+check-promises: tools python-test-programs
+	$(CAMPAIGN) --seed $(SEED) --duration $(CAMPAIGN_SECONDS) --secure --upgrade
 
 lint: configure tools
 	@clang-format --dry-run --Werror $(CXX_FILES)

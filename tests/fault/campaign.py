@@ -14,7 +14,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from fault.agents.load import run_checked_agents
+from fault.agents import load as agents
 from fault.fault_cluster import run_fault_cluster
 from fault.file_damage import LOG_END_DAMAGES, flip_bit, list_data_files, list_log_ends, truncate_file
 from fault.mechanism_counter import MechanismCounter
@@ -27,6 +27,7 @@ from fault.reader_faults import (
     replay_without_leader_link,
 )
 from fault.recorded_load import run_checked_load
+from fault.rolling_upgrade import RollingUpgrade
 from support.cluster import reserve_ports
 from support.minio import MinioServer
 
@@ -369,7 +370,7 @@ def run_archive_server(directory, archive_kind):
             server.kill_process()
 
 
-def run_round(directory, seed, duration_seconds, events_per_second, fault_names, network, archive_server):
+def run_round(directory, seed, duration_seconds, options, network, archive_server):
     generator = random.Random(seed)
     settings = {key: generator.choice(values) for key, values in SETTING_CHOICES.items()}
     settings["tiers.evict_ids_after"] = random.Random(f"eviction {seed}").choice(ID_EVICTION_CHOICES)
@@ -384,20 +385,30 @@ def run_round(directory, seed, duration_seconds, events_per_second, fault_names,
     if seed % 4 == 0:
         node_counts |= {"zones": 3, "mergers": generator.randint(3, 4), "coordinators": 3, "etcd_members": 3}
     print_step(f"round with seed {seed} in {directory}:", node_counts, settings, machines)
-    with run_fault_cluster(directory, settings, machines=machines, **node_counts) as cluster:
+    workloads = agents.BASIC_WORKLOADS | agents.QUERY_WORKLOADS | agents.QUOTA_WORKLOADS | agents.EXPORT_WORKLOADS
+    workloads |= agents.TOKEN_WORKLOADS if options.secure else {}
+    with (
+        run_fault_cluster(directory, settings, machines=machines, is_secure=options.secure, **node_counts) as cluster,
+        cluster.use_credentials() if options.secure else contextlib.nullcontext(),
+    ):
         cluster.archive_server = archive_server
         if network:
             network.attach_cluster(cluster, ["keeper", "merger"])
         with (
-            run_checked_load(cluster, events_per_second, recorder_options=["--extended"]) as load,
-            run_checked_agents(cluster) as agent_counts,
+            run_checked_load(cluster, options.rate, recorder_options=["--extended"]) as load,
+            agents.run_checked_agents(cluster, workloads) as agent_counts,
         ):
             faults = RandomFaults(generator, load, network)
             mechanisms = MechanismCounter(cluster)
+            upgrade = RollingUpgrade(cluster, print_step) if options.upgrade else None
             deadline = time.monotonic() + duration_seconds
             while time.monotonic() < deadline:
-                faults.inject_fault(fault_names)
+                faults.inject_fault(options.faults)
                 mechanisms.sample_nodes()
+                if upgrade:  # The last quarter of the round has the next release's formats.
+                    upgrade.run_steps((1 - (deadline - time.monotonic()) / duration_seconds) / 0.75)
+            if upgrade:
+                faults.fail_all_nodes()  # The nodes read those formats from their disks.
     counts = load.outcome_counts
     print_step("counts", json.dumps(counts | mechanisms.get_counts()))
     print_step("agent counts", json.dumps(agent_counts))
@@ -412,6 +423,8 @@ def main():
     parser.add_argument("--rate", type=int, default=5000, help="events per second")
     parser.add_argument("--faults", nargs="+", default=[], help="inject only these faults, such as fail_id_owner")
     parser.add_argument("--archive", choices=["directory", "minio"], default="directory", help="the archive's store")
+    parser.add_argument("--secure", action="store_true", help="use TLS, and rotate, revoke and expire tokens")
+    parser.add_argument("--upgrade", action="store_true", help="upgrade to storylog_next_release between the faults")
     options = parser.parse_args()
     with PrivateNetwork() if can_filter_packets() else contextlib.nullcontext() as network:
         if not network:
@@ -420,7 +433,7 @@ def main():
             directory = Path(tempfile.mkdtemp(prefix=f"storylog-campaign-{seed}-"))
             duration_seconds = min(options.round_duration, options.duration - start_seconds)
             with run_archive_server(directory, options.archive) as server:
-                run_round(directory, seed, duration_seconds, options.rate, options.faults, network, server)
+                run_round(directory, seed, duration_seconds, options, network, server)
             shutil.rmtree(directory)
 
 

@@ -9,10 +9,12 @@ import sysconfig
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 from support.cli import REPOSITORY_ROOT, run_storylog
 from support.cluster import LocalCluster, run_cluster
 from support.etcd import EtcdOperator
+from support.http_client import HttpClient
 from support.minio import BUCKET
 from support.waiting import wait_until
 
@@ -52,6 +54,10 @@ class FaultCluster(LocalCluster):
         super().__init__(directory, base_port)
         self.group_ids = {}  # By node name; applied when the node restarts.
         self.archive_server = None  # A MinioServer, unless the archive is a directory.
+        self.binaries = {}  # By node name; applied when the node restarts.
+        self.recovery_binary = None
+        self.recorder_environment = {}
+        self.http_credentials = {}
         self.fault_directory = directory / "faults"
         self.fault_directory.mkdir(parents=True)
 
@@ -68,7 +74,21 @@ class FaultCluster(LocalCluster):
             environment["FAKETIME_TIMESTAMP_FILE"] = str(clock_file)
             environment |= {"FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
         group_id = self.group_ids.get(name)
+        options.setdefault("binary", self.binaries.get(name))
         return super().run_local_command(verb, *arguments, environment=environment, group=group_id, **options)
+
+    @contextlib.contextmanager
+    def use_credentials(self):
+        """Gives this process and its children the admin token of a secure cluster. Recorders get a copy to rotate."""
+        status = self.run_local_command("status").record
+        self.http_credentials = {"ca_file": status["ca_file"], "token": Path(status["token_file"]).read_text().strip()}
+        rotated_file = shutil.copy(status["token_file"], self.directory / "recorders.token")
+        self.recorder_environment = {"STORYLOG_TOKEN_FILE": str(rotated_file)}
+        with mock.patch.dict(os.environ, STORYLOG_CA_FILE=status["ca_file"], STORYLOG_TOKEN_FILE=status["token_file"]):
+            yield
+
+    def create_http_client(self, name="coordinator-0"):
+        return HttpClient(self, name, **self.http_credentials)
 
     def list_node_names(self, role=None):
         return [node["name"] for node in self.list_nodes(role)]
@@ -215,7 +235,7 @@ class FaultCluster(LocalCluster):
             list(executor.map(self.kill_node, killed_names))
             list(executor.map(self.wipe_node, etcd_members))
             list(executor.map(self.restart_node, etcd_members))
-            run_storylog("recover", *settings)
+            run_storylog("recover", *settings, binary=self.recovery_binary)
             list(executor.map(self.restart_node, set(killed_names) - set(etcd_members)))
 
     def lose_recent_uploads(self, generator):

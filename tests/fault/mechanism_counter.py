@@ -5,7 +5,6 @@ import contextlib
 import re
 
 from fault.file_damage import list_wal_files
-from support.http_client import HttpClient
 
 COUNTER_PATTERNS = {
     "ticked_requests": r"^storylog_keeper_tick_offset_seconds_count\S* (.*)",
@@ -32,7 +31,7 @@ class MechanismCounter:
     def sample_nodes(self):
         for node in self.cluster.list_nodes("keeper") + self.cluster.list_nodes("merger"):
             with contextlib.suppress(OSError):  # The node may be restarting, or deleting the file.
-                metrics = HttpClient(self.cluster, node["name"]).send_request("/metrics").body.decode()
+                metrics = self.cluster.create_http_client(node["name"]).send_request("/metrics").body.decode()
                 for name, pattern in COUNTER_PATTERNS.items():
                     self.counts_by_source[name][node["pid"]] = sum(map(float, re.findall(pattern, metrics, re.M)))
                 for path in list_wal_files(self.cluster.get_data_directory(node["name"]))[-4:]:

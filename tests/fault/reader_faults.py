@@ -13,7 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 import storylog
 from fault.network import CLIENT_GROUP_ID
-from support.http_client import HttpClient, parse_server_sent_events
+from support.http_client import parse_server_sent_events
 from support.waiting import wait_until
 
 TIMEOUT_SECONDS = 120
@@ -94,7 +94,7 @@ def replay_recent_range(cluster, keep_fault, roles, duration_seconds):
 @contextlib.contextmanager
 def keep_http_reads_stalled(cluster):
     """Starts replays and follows of 8 MB without receiving them. Then resumes a few, and abandons the others."""
-    http_client = HttpClient(cluster)
+    http_client = cluster.create_http_client()
     with create_chronicle(cluster, events_per_story=20) as (_, chronicle, expected), contextlib.ExitStack() as stack:
         expected_ids = [operation_id for _, operation_id in expected]
 
@@ -119,7 +119,7 @@ def keep_connections_idle(cluster, name="coordinator-0"):
     """Opens more connections to a node's HTTP port than http.max_connections, and requires that it still answers."""
     _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
-    http_client = HttpClient(cluster, name)
+    http_client = cluster.create_http_client(name)
     with contextlib.ExitStack() as stack:
         for _ in range(IDLE_CONNECTION_COUNT):
             stack.enter_context(http_client.open_socket())

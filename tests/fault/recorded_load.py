@@ -3,6 +3,7 @@
 import contextlib
 import json
 import operator
+import os
 import subprocess
 
 from fault.fault_cluster import RECOVERY_TIMEOUT_SECONDS, TEST_BINARY_DIRECTORY
@@ -19,12 +20,12 @@ def run_checker(*arguments):
 
 
 class Recorder:
-    def __init__(self, endpoint, history_path, options):
+    def __init__(self, endpoint, history_path, options, environment=None):
         self.history_path = history_path
         self.progress_path = history_path.with_suffix(".progress")
         command = [BUILD_DIRECTORY / "test_bin/storylog_record", f"--endpoint={endpoint}", f"--output={history_path}"]
         with self.progress_path.open("w") as output:
-            self.process = subprocess.Popen([*command, *options, "--duration=2h"], stdout=output)
+            self.process = subprocess.Popen([*command, *options, "--duration=2h"], stdout=output, env=environment)
 
     def read_progress(self):
         """Returns the latest progress line, or None before the first."""
@@ -84,7 +85,7 @@ def run_checked_load(cluster, events_per_second=1000, checker_options=(), record
         for index in range(RECORDER_COUNT):
             history_path = cluster.directory / f"recorder{index}.history"
             options = [f"--rate={events_per_second // RECORDER_COUNT}", *recorder_options]
-            recorder = Recorder(cluster.endpoint, history_path, options)
+            recorder = Recorder(cluster.endpoint, history_path, options, os.environ | cluster.recorder_environment)
             stack.enter_context(recorder.process)
             stack.callback(recorder.process.kill)
             load.recorders.append(recorder)

@@ -4,8 +4,10 @@ import time
 import pytest
 
 from fault.agents.checks import find_violations
-from fault.agents.load import run_checked_agents
+from fault.agents.load import QUERY_WORKLOADS, QUOTA_WORKLOADS, TOKEN_WORKLOADS, run_checked_agents
 from fault.agents.recorder import LEASE_NS, SINGLE_STORY, SPLIT_STORY, get_key
+from fault.fault_cluster import run_fault_cluster
+from fault.rolling_upgrade import RollingUpgrade
 from storylog import ClaimStatus, Event
 
 
@@ -16,6 +18,21 @@ def test_leases_spools_selections_and_follows_while_leaders_fail(run_under_load)
                 time.sleep(1)
             load.wait_for_recovery()
     assert {"claim.won", "spool.events", "resend.events", "compared_selections.any", "follow.events"} <= set(counts)
+
+
+def test_tokens_quotas_summaries_and_fenced_writers_during_an_upgrade_with_tls(tmp_path):
+    workloads = {"probes": ("recorder", 1)} | QUERY_WORKLOADS | QUOTA_WORKLOADS | TOKEN_WORKLOADS
+    with (
+        run_fault_cluster(tmp_path, is_secure=True) as cluster,
+        cluster.use_credentials(),
+        run_checked_agents(cluster, workloads) as counts,
+    ):
+        upgrade = RollingUpgrade(cluster)
+        for fraction in (0.5, 1):
+            upgrade.run_steps(fraction)
+            with cluster.keep_killed(cluster.wait_for_leader(SPLIT_STORY)):
+                time.sleep(1)
+    assert counts["detected_planted_violations"] > 0
 
 
 def make_event(timestamp, number=0, kind=None):

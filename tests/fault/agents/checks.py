@@ -3,7 +3,9 @@
 import bisect
 import collections
 
+from fault.agents.access_checks import check_access_record, list_access_errors
 from fault.agents.lease_checks import check_claim
+from fault.agents.query_checks import check_query_record, list_fenced_events
 from fault.agents.recorder import EXPIRING_STORY, STORIES, get_key
 
 
@@ -15,8 +17,8 @@ def group_items(items, get_group):
 
 
 def list_valid_errors(record):
-    errors = [None, "UNAVAILABLE", "OVERLOADED", "OUTCOME_UNKNOWN"]
-    errors += ["LEASE_LOST"] * (record["call"] in ("renew", "release", "finish"))
+    errors = [None, "UNAVAILABLE", "OVERLOADED", "OUTCOME_UNKNOWN", *list_access_errors(record)]
+    errors += ["LEASE_LOST"] * (record["call"] in ("renew", "release", "finish", "fenced_write"))
     errors += ["NOT_FOUND"] * bool(record.get("tier"))
     errors += ["EXPIRED"] * (record.get("story") == EXPIRING_STORY and "unchanged_since" in record)
     return errors
@@ -52,13 +54,20 @@ def check_follow(records, events):
         offset += len(record["keys"])
 
 
-def find_violations(records, events):
-    """Yields the name and the evidence of each violation."""
+def find_violations(records, events, log_text=""):
+    """Yields the name and the evidence of each violation. `log_text` has the logs of all servers."""
+    fenced_events, timestamps_by_id = list_fenced_events(events), collections.defaultdict(list)
+    for event in events:
+        timestamps_by_id[event.operation_id].append(event.timestamp)
     for record in records:
         if record["error"] not in list_valid_errors(record):
             yield "valid_errors", record
         if record.get("is_equal") is False:
             yield "selection", record
+        for name in check_access_record(record, timestamps_by_id, log_text):
+            yield name, record
+        for name in check_query_record(record, events, fenced_events):
+            yield name, record
     run_events = group_items(events, lambda event: event.run_id)
     for run_id, run_records in group_items(records, lambda record: record.get("run_id")).items():
         if run_id:

@@ -5,6 +5,7 @@ Usage: python3 -m fault.agents.recorder ENDPOINT DIRECTORY WORKLOAD INDEX
 
 import contextlib
 import dataclasses
+import hashlib
 import itertools
 import json
 import mmap
@@ -22,6 +23,7 @@ QUOTA_CHRONICLE = "agents-quota"
 SINGLE_STORY, SPLIT_STORY, WIDE_STORY = STORIES = ["agents/single", "agents/split", "agents/wide"]
 EXPIRING_STORY = "agents-expiring/claims"
 SPOOL_STORIES = [SPLIT_STORY, SPLIT_STORY, SINGLE_STORY, f"{QUOTA_CHRONICLE}/limited"]
+FENCED_KIND = "fenced"
 LEASE_NS = 300_000_000
 RETENTION_NS = 10_000_000_000
 TRANSIENT_ERRORS = (storylog.UnavailableError, storylog.OverloadedError, storylog.OutcomeUnknownError)
@@ -29,6 +31,11 @@ TRANSIENT_ERRORS = (storylog.UnavailableError, storylog.OverloadedError, storylo
 
 def get_key(event):
     return [event.timestamp, event.story, event.operation_id]
+
+
+def compute_digest(rows):
+    """Each row has the first six members of an Event."""
+    return hashlib.sha256(repr(list(rows)).encode()).hexdigest()
 
 
 def select_events(events, selection):
@@ -44,10 +51,15 @@ def select_events(events, selection):
 class AgentRecorder:
     def __init__(self, endpoint, directory, index):
         self.endpoint = endpoint
+        self.directory = directory
         self.spool_directory = os.path.join(directory, "spool")
         self.index = index
         self.stop_event = threading.Event()
         signal.signal(signal.SIGTERM, lambda *_: self.stop_event.set())
+
+    @classmethod
+    def run_workload(cls, endpoint, directory, workload, index):
+        getattr(cls(endpoint, directory, int(index)), f"record_{workload}")()
 
     def iterate_steps(self, max_delay_seconds):
         for step in itertools.count():
@@ -99,12 +111,26 @@ class AgentRecorder:
                 if record["error"] == "LEASE_LOST":
                     break
 
+    def record_fenced_writes(self):
+        """Each owner appends its generation, and at times continues after a delay that outlasts its lease."""
+        story = storylog.connect(self.endpoint).story(SPLIT_STORY)
+        for step in self.iterate_steps(0.1):
+            with self.record_call("fenced_take") as record:
+                claim = story.claim("fenced", f"writer-{self.index}-{step}", lease=LEASE_NS / 1e9, timeout=2)
+                record |= {"generation": claim.generation, "taken_at": claim.timestamp} if claim.won else {}
+            if "taken_at" not in record:
+                continue
+            with self.record_call("fenced_write"), story.writer(claim=claim, timeout=2) as writer:
+                for _ in range(20):
+                    writer.append(claim.generation, kind=FENCED_KIND, run_id=f"fenced-{random.randrange(8)}")
+                    time.sleep(random.choice([0.01] * 8 + [0.3, 1]))
+
     def record_probes(self):
         """Appends the events that make claims stale."""
         client = storylog.connect(self.endpoint)
         for _ in self.iterate_steps(0.02):
             with self.record_call("probe"):
-                client.story(random.choice(STORIES)).append(b"", kind="probe", timeout=2)
+                client.story(random.choice(STORIES)).append({"score": random.uniform(-1, 1)}, kind="probe", timeout=2)
 
     def record_changes(self):
         admin = storylog.connect(self.endpoint).admin(timeout=2)
@@ -215,6 +241,29 @@ class AgentRecorder:
                 options[name] = random.choices(values, k=2)
         return options, tier
 
+    def draw_query(self, client):
+        """Returns one of STORIES or their chronicle, and the fields of its record."""
+        query = {"story": random.choice([*STORIES, None]), "kinds": random.choice([[], ["probe"], ["probe", "kind-1"]])}
+        return client.story(query["story"]) if query["story"] else client.chronicle(CHRONICLE), query
+
+    def record_summaries(self):
+        """The client answers a repeated summary with the default start partly from its cache."""
+        client = storylog.connect(self.endpoint)
+        for _ in self.iterate_steps(0.5):
+            source, query = self.draw_query(client)
+            query["group_by"], query["bucket_ns"] = random.choice([(["story", "kind"], None), (["run_id"], 60 * 10**9)])
+            with self.record_call("summary", **query) as record:
+                summary = source.summarize(
+                    ["score"],
+                    group_by=query["group_by"],
+                    bucket=query["bucket_ns"] and query["bucket_ns"] / 1e9,
+                    kinds=query["kinds"],
+                    start=random.choice([None, None, f"now-{random.randint(1, 30)}s"]),
+                    wait=random.choice([0, 2]),
+                    timeout=2,
+                )
+                record |= {"start": summary.start, "end": summary.complete_through, "rows": summary.rows}
+
     def record_follow(self):
         """Resumes from its cursor after each error, and at random times."""
         source = storylog.connect(self.endpoint).chronicle(CHRONICLE)
@@ -234,9 +283,5 @@ class AgentRecorder:
                         break
 
 
-def main(endpoint, directory, workload, index):
-    getattr(AgentRecorder(endpoint, directory, int(index)), f"record_{workload}")()
-
-
 if __name__ == "__main__":
-    main(*sys.argv[1:])
+    AgentRecorder.run_workload(*sys.argv[1:])
