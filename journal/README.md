@@ -183,6 +183,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
 - [campaign-start](campaign-start.md): The campaign start at full size
+- [slow-machines](slow-machines.md): How the balancer and the failure detector treat machines whose hosts steal CPU time
 - [where-the-time-goes](where-the-time-goes.md): The time of an event and of a machine at full size, beside the limit
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
 

@@ -75,7 +75,7 @@ bool HandoffScheduler::move_shards(OverloadPlanner& planner, std::string_view ke
   int move_count = 0;
   for (; move_count < kMaxMovesPerRound; ++move_count) {
     const double excess = planner.compute_excess(keeper);
-    const bool is_limited = is_load_steady && !planner.is_overloaded_by_work(keeper);
+    const bool is_limited = is_load_steady && excess < kUrgentExcess;
     if (excess <= 0 || (is_limited && recent_move_count_ + 1 > kMaxBurstMoveCount) || !planner.move_shard(keeper))
       break;
     if (is_limited) ++recent_move_count_;

@@ -12,6 +12,9 @@
 namespace storylog {
 namespace {
 
+// A stolen millisecond delays every request. The event loop's utilization already includes part of it.
+constexpr double kStolenTimeWeight = 1.5;
+
 // A least-squares fit, in which the overhead of keepers with little work has little weight. It uses the event loop's
 // time, because that of a small machine is far from proportional to its work.
 double fit_unit_cost(const ClusterView& view) {
@@ -37,7 +40,7 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
     if (node.status.node.role != NodeRole::kKeeper) continue;
     const LoadAverages& averages = node.averages;
     // A backlog of 100 ms counts as 10%. The cost of the current work is added below.
-    const double utilization = averages.utilization + KeeperLoad::kStolenTimeWeight * averages.stolen_share +
+    const double utilization = averages.utilization + kStolenTimeWeight * averages.stolen_share +
                                averages.backlog_seconds - unit_cost_ * averages.work_rate;
     keeper_indexes[name] = keepers_.size();
     keepers_.push_back({utilization, node.is_slow(), !node.load.back_pressure_cause.empty()});
@@ -55,8 +58,8 @@ LoadModel::LoadModel(const ClusterView& view, uint64_t seed) : unit_cost_(fit_un
     partition.shard_count = load->shard_count;
     partition.is_table_nearly_full = load->is_table_nearly_full;
     max_shard_count_ = std::max(max_shard_count_, partition.shard_count);
-    mean_work_rate_ += compute_work_rate(load->load) / static_cast<double>(view.partitions.size());
-    double cost = unit_cost_ * compute_work_rate(load->load);
+    mean_work_rate_ += compute_work_rate(view, *load) / static_cast<double>(view.partitions.size());
+    double cost = unit_cost_ * compute_work_rate(view, *load);
     for (const ShardLoad& shard : load->busiest_shards) {
       cost += estimate_cost(shard) - unit_cost_ * compute_work_rate(shard.load);
     }

@@ -15,6 +15,7 @@ constexpr double kMinShardCost = 0.035;
 constexpr double kMinShardWorkRate = 2000;
 // A story that nearly fills a saturated keeper fits nowhere else, so even its smallest neighbors make room for it.
 constexpr double kMinNeighborShardCost = kMinShardCost / 6;
+constexpr double kMinDominantShardCost = 0.6;
 constexpr double kSaturatedUtilization = 0.95;
 
 // A split's successors each cost this share of balancer.max_utilization, or of the mean partition if that is more.
@@ -154,11 +155,6 @@ double OverloadPlanner::compute_excess(std::string_view keeper) const {
   return view_.find_node(keeper)->is_slow() ? std::max(excess, kSlowKeeperExcess) : excess;
 }
 
-bool OverloadPlanner::is_overloaded_by_work(std::string_view keeper) const {
-  const double stolen_utilization = KeeperLoad::kStolenTimeWeight * view_.find_node(keeper)->averages.stolen_share;
-  return compute_excess(keeper) - stolen_utilization >= kUrgentExcess;
-}
-
 std::vector<ShardDescriptor> OverloadPlanner::list_planned_shards(const StoryRecord& record) const {
   std::vector<ShardDescriptor> shards = record.shards;
   if (const auto plan = plans_.find(record.story.id); plan != plans_.end()) {
@@ -290,7 +286,7 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const double sufficient_cost = is_slow ? 1 : compute_excess(keeper) + 2 * kLimitMargin;
   const ShardLoad& largest = *keeper_shards_.at(keeper).front();
   const double largest_cost = model_.estimate_cost(largest, 0s);
-  const bool is_dominated = largest_cost > get_target_shard_cost() && get_utilization(keeper) > kSaturatedUtilization;
+  const bool is_dominated = largest_cost > kMinDominantShardCost && get_utilization(keeper) > kSaturatedUtilization;
   const double min_moved_cost = is_dominated ? kMinNeighborShardCost : kMinShardCost;
   // Chooses the smallest shard that removes the excess, or else the largest that fits.
   std::optional<std::pair<const ShardLoad*, PartitionId>> move;

@@ -47,8 +47,6 @@ class OverloadPlanner {
   // Returns by how much the keeper's utilization exceeds both balancer.max_utilization and the cluster's normal range.
   // It is always positive for a slow keeper.
   double compute_excess(std::string_view keeper) const;
-  // Returns whether the keeper's excess is urgent even without the time that its host steals, which comes and goes.
-  bool is_overloaded_by_work(std::string_view keeper) const;
   // Splits each story of which the keeper leads a shard that is too large for one keeper.
   void split_large_shards(std::string_view keeper, bool is_load_steady);
   // Returns the offered events per second of each story that is split or worth a handoff.

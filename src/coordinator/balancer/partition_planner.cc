@@ -25,12 +25,15 @@ constexpr int kSharedFailureDomainCost = 1'000'000;  // Replaces kSharedZoneCost
 constexpr int kMaxPartitionsPerKeeper = 6;           // Each adds up to two peers.
 // While nodes are being added or relabelled, a zone may have too few keepers for a copy of every partition.
 constexpr double kMaxDestinationUtilization = 0.75;
+// Above this mean cost of a partition, a copy would delay appends, so only safety or a new keeper justifies one.
+constexpr double kMaxCostForOptionalCopy = 0.2;
 
 struct KeeperUsage {
   const NodeView* node = nullptr;  // Null if the keeper is not registered.
   MachineId machine;
   bool is_evicted = true;  // Its partitions must move.
   bool is_catching_up = false;
+  bool has_ceded_partition = false;  // It leads nothing, and can take over from a leader of several without a copy.
   int leader_count = 0;
   int follower_count = 0;
   int standby_count = 0;
@@ -38,7 +41,8 @@ struct KeeperUsage {
       peers;  // The other assignees of its partitions. Only counted, since the order varies.
 
   // Includes the partition that a keeper without one is about to get.
-  int get_assignee_count() const { return follower_count + std::max(leader_count, 1); }
+  int get_assignee_count() const { return follower_count + std::max(leader_count, has_ceded_partition ? 0 : 1); }
+  bool has_all_replicas() const { return leader_count + follower_count >= static_cast<int>(kAssigneeCount); }
   bool is_live() const { return node != nullptr && node->status.is_live; }
   bool is_slow() const { return node != nullptr && node->is_slow(); }
   bool lacks_resources() const {
@@ -77,7 +81,7 @@ int compute_assignee_cost(FailureDomain domain, const KeeperUsage& keeper, const
 }
 
 int compute_leader_cost(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
-  if (keeper.is_slow()) return std::numeric_limits<int>::max();
+  if (keeper.is_slow() || keeper.has_ceded_partition) return std::numeric_limits<int>::max();
   return compute_zone_cost(domain, keeper, peers) + keeper.leader_count * kExcessPartitionCost;
 }
 
@@ -113,6 +117,11 @@ class PartitionPlanner {
       for (const NodeEndpoint& assignee : partition.assignees) {
         if (!view.is_caught_up(partition, assignee.name)) get_keeper(assignee).is_catching_up = true;
       }
+    }
+    for (const auto& [id, partition] : view.partitions) {
+      if (get_keeper(partition.assignees.front()).leader_count < 2) continue;
+      for (KeeperUsage* keeper : list_keepers(partition.assignees))
+        keeper->has_ceded_partition = keeper->leader_count == 0 && keeper->has_all_replicas();
     }
   }
 
@@ -307,15 +316,15 @@ class PartitionPlanner {
   bool demote_slow_leader(PartitionRecord& partition) {
     constexpr double kMaxPromotedUtilization = 0.62;
     constexpr double kMaxPromotedDeviation = 0.2;  // From the mean, if that allows more.
-    if (!load_model_) load_model_.emplace(view_, 0);
-    if (!load_model_->has_partition(partition.id)) return false;
+    const LoadModel& model = get_load_model();
+    if (!model.has_partition(partition.id)) return false;
     const std::vector<EpochMember>& members = partition.epochs.back().members;
     auto successor = partition.assignees.end();
     double min_utilization =
-        std::max(kMaxPromotedUtilization, load_model_->compute_mean_utilization() + kMaxPromotedDeviation);
+        std::max(kMaxPromotedUtilization, model.compute_mean_utilization() + kMaxPromotedDeviation);
     for (size_t index = 1; index < members.size(); ++index) {
       const auto assignee = std::ranges::find(partition.assignees, members[index].node.name, &NodeEndpoint::name);
-      const double utilization = load_model_->estimate_promoted_utilization(partition.id, index);
+      const double utilization = model.estimate_promoted_utilization(partition.id, index);
       const KeeperUsage& keeper = get_keeper(members[index].node);
       // The estimate lacks a second partition that the keeper is only about to lead.
       if (assignee == partition.assignees.end() || keeper.is_slow() || keeper.leader_count > 1 ||
@@ -338,7 +347,7 @@ class PartitionPlanner {
     for (size_t index = 0; index < partition.assignees.size(); ++index) {
       KeeperUsage* keeper = choose_keeper(list_other_assignees(partition, index), compute_leader_cost);
       if (keeper == nullptr || keeper->leader_count >= leader_count) continue;
-      if (!move_assignee(partition, index, *keeper)) return false;
+      if (!may_copy_to(*keeper) || !move_assignee(partition, index, *keeper)) return false;
       std::swap(partition.assignees.front(), partition.assignees[index]);
       return true;
     }
@@ -355,8 +364,19 @@ class PartitionPlanner {
         continue;
       const bool is_overloaded = keeper->node->averages.utilization > kMaxDestinationUtilization;
       if (is_overloaded && keeper->get_assignee_count() >= static_cast<int>(kAssigneeCount)) continue;
+      const bool is_safer = compute_zone_cost(domain_, *keeper, peers) < compute_zone_cost(domain_, *follower, peers);
+      if (!is_safer && !partition.epochs.empty() && (follower->has_ceded_partition || !may_copy_to(*keeper))) continue;
       if (move_assignee(partition, index, *keeper)) return;
     }
+  }
+
+  bool may_copy_to(const KeeperUsage& keeper) {
+    return !keeper.has_all_replicas() || get_load_model().get_mean_cost() <= kMaxCostForOptionalCopy;
+  }
+
+  const LoadModel& get_load_model() {
+    if (!load_model_) load_model_.emplace(view_, 0);
+    return *load_model_;
   }
 
   // Optional moves make a keeper copy only one partition at a time.

@@ -50,11 +50,19 @@ struct NodeView {
   }
 };
 
+// A leader measures its load anew in each epoch, so the last earlier measurement applies until that has settled.
+struct SettledLoad {
+  Epoch epoch;
+  Duration epoch_age{};  // For how long the leader has reported `epoch`.
+  double work_rate = 0;
+};
+
 // What one coordinator knows of the nodes and partitions. Any part may be stale.
 struct ClusterView {
   std::map<std::string, NodeView, std::less<>> nodes;  // The registered ones.
   std::set<std::string, std::less<>> lost_nodes;       // Removed or declared lost, and not registered again.
   std::map<PartitionId, PartitionRecord> partitions;
+  std::map<PartitionId, SettledLoad> settled_loads;  // See update_load_averages.
 
   const NodeView* find_node(std::string_view name) const;
   NodeRecordList list_node_records() const;

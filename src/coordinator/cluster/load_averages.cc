@@ -1,6 +1,7 @@
 #include "coordinator/cluster/load_averages.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/logging.h"
 
@@ -14,6 +15,8 @@ constexpr Duration kMaxInterval = 500ms;
 constexpr double kMaxStolenShare = 0.4;
 constexpr double kMaxBacklogSeconds = 0.5;
 constexpr double kMaxLatencySeconds = 0.08;
+
+constexpr Duration kEpochSettlingTime = 1s;
 
 // A keeper is slow if an average exceeds both its threshold and this multiple of the cluster's median.
 constexpr double kSlowMedianFactor = 2.5;
@@ -49,7 +52,7 @@ void add_report(NodeView& keeper, double work_rate, const LoadAverages& cluster_
   for (const PartitionLoad& replica : load.partitions)
     commit_latency = std::max(commit_latency, replica.commit_latency);
   const double stolen_share = std::min(load.stolen_share, kMaxStolenShare);
-  add_sample(averages.stolen_share, stolen_share, interval, kSlownessTimeConstant);
+  add_sample(averages.stolen_share, stolen_share, interval, kUtilizationTimeConstant);
   if (!is_load_normal) return;
   add_sample(averages.normal_stolen_share, stolen_share, interval, kSlownessTimeConstant);
   add_sample(averages.normal_latency_seconds,
@@ -112,6 +115,21 @@ void mark_slow_keepers(std::vector<NodeView*> keepers, double LoadAverages::*ave
   }
 }
 
+bool is_settled(const PartitionLoad& report, const SettledLoad& settled) {
+  return report.is_leader && report.epoch == settled.epoch && settled.epoch_age >= kEpochSettlingTime;
+}
+
+void update_settled_loads(ClusterView& view, Duration interval) {
+  for (const auto& [id, partition] : view.partitions) {
+    const PartitionLoad* report = view.find_leader_load(partition);
+    if (report == nullptr || !report->is_leader) continue;
+    SettledLoad& settled = view.settled_loads[id];
+    settled.epoch_age =
+        std::exchange(settled.epoch, report->epoch) == report->epoch ? settled.epoch_age + interval : 0s;
+    if (is_settled(*report, settled)) settled.work_rate = compute_work_rate(report->load);
+  }
+}
+
 }  // namespace
 
 double compute_work_rate(const AppendLoad& load) {
@@ -122,6 +140,12 @@ double compute_work_rate(const AppendLoad& load) {
   return static_cast<double>(work_rate);
 }
 
+double compute_work_rate(const ClusterView& view, const PartitionLoad& report) {
+  const auto settled = view.settled_loads.find(report.partition);
+  const bool is_current = settled == view.settled_loads.end() || is_settled(report, settled->second);
+  return std::max(compute_work_rate(report.load), is_current ? 0 : settled->second.work_rate);
+}
+
 std::unordered_map<std::string_view, double> compute_keeper_work_rates(const ClusterView& view) {
   std::unordered_map<std::string_view, double> work_rates;
   for (const auto& [id, partition] : view.partitions) {
@@ -129,7 +153,7 @@ std::unordered_map<std::string_view, double> compute_keeper_work_rates(const Clu
     if (load == nullptr) continue;
     double share = 1;
     for (const EpochMember& member : partition.epochs.back().members) {
-      work_rates[member.node.name] += compute_work_rate(load->load) * std::exchange(share, kFollowerShare);
+      work_rates[member.node.name] += compute_work_rate(view, *load) * std::exchange(share, kFollowerShare);
     }
   }
   return work_rates;
@@ -143,6 +167,7 @@ bool is_overloaded(const KeeperLoad& load) {
 }
 
 void update_load_averages(ClusterView& view, Duration interval) {
+  update_settled_loads(view, interval);
   std::unordered_map<std::string_view, double> work_rates = compute_keeper_work_rates(view);
   std::vector<NodeView*> keepers;
   for (auto& [name, node] : view.nodes) {

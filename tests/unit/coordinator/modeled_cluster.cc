@@ -22,13 +22,20 @@ constexpr double kCoresPerLedEvent = 36e-6;
 constexpr double kCoresPerFollowedEvent = 6e-6;
 constexpr uint64_t kEventsPerRequest = 4;
 
+// An event is late if it waits 100 ms longer than usual. journal/slow-machines.md has the measurements.
+constexpr double kStallShare = 0.25;  // Of the time of a fully loaded machine that loses one core.
+constexpr double kFreezeSeconds = 0.1;
+constexpr double kFreezeSecondsPerStolenCore = 0.2;
+
 AppendLoad make_append_load(uint64_t rate) { return {rate, rate * kKiB, rate / kEventsPerRequest}; }
 
 }  // namespace
 
-ModeledCluster::ModeledCluster(uint64_t seed) : random_(seed) {
-  start_keepers(kKeeperCount);
-  for (int index = 0; index < kKeeperCount; ++index) {
+ModeledCluster::ModeledCluster(uint64_t seed, bool has_zones) : has_zones_(has_zones), random_(seed) {
+  const int keeper_count = kKeeperCount + (has_zones ? 1 : 0);
+  for (int index = 0; index < keeper_count; ++index) add_keeper(index, has_zones ? std::to_string(index % 3) : "");
+  apply_all_plans();
+  for (int index = 0; index < keeper_count; ++index) {
     machines_[get_name(index)] = {std::exp2(draw_number(-0.5, 0.5)), index % 8 == 7 ? draw_number(0.2, 0.7) : 0};
   }
 }
@@ -74,8 +81,9 @@ const std::vector<EpochMember>& ModeledCluster::list_members(PartitionId partiti
   return get_view().partitions.at(partition).epochs.back().members;
 }
 
-ModeledCluster::Statistics ModeledCluster::run_for(Duration duration) {
+ModeledCluster::Statistics ModeledCluster::run_for(Duration duration, const std::function<void()>& on_second) {
   for (const MonotonicTime end_time = now_ + duration; now_ < end_time; now_ += kStep) {
+    if (now_.time_since_epoch() % 1s == 0s) on_second();
     for (auto& [name, machine] : machines_) machine.led_rate = 0;
     for (auto& [id, story] : stories_) offer_events(story);
     for (auto& [name, machine] : machines_) run_machine(machine, get_view().nodes.at(name).load);
@@ -99,6 +107,9 @@ void ModeledCluster::offer_events(Story& story) {
                                       .paused_seconds = 0.05};
       }
       apply_handoff(story.record.shards, handoff);
+      const Machine& machine = machines_[list_members(source.partition).front().node.name];
+      story.frozen_seconds =
+          std::max(story.frozen_seconds, kFreezeSeconds + kFreezeSecondsPerStolenCore * machine.stolen_cores);
     }
     story.record.target_shard_count = story.record.shards.size();
   }
@@ -124,12 +135,19 @@ void ModeledCluster::run_machine(Machine& machine, KeeperLoad& report) {
   const double available_cores = std::max(kSaturatedCores * (1 - machine.permanent_stolen_cores / 2) - base_cores, 0.1);
   machine.served_share = leader_cores > available_cores ? available_cores / leader_cores : 1;
   if (machine.served_share < 1) stolen_cores += kThrottledCores;
+  const double stall_factor = machine.permanent_stolen_cores * std::min(leader_cores / available_cores + 0.2, 1.0);
+  machine.late_share = machine.served_share < 0.5 ? 1 : kStallShare * stall_factor * stall_factor;
   const double load_share = (base_cores + leader_cores * machine.served_share) / kSaturatedCores;
   const double busy_cores = kSaturatedCores * std::pow(load_share, kBatchingExponent) + draw_noise(0.15);
   report.loop_utilization = std::clamp(kSaturatedLoopUtilization * load_share + draw_noise(0.05), 0.0, 1.0);
   machine.busy_cores = (machine.busy_cores + std::max(busy_cores, 0.0)) / 2;
   machine.stolen_cores = (machine.stolen_cores + stolen_cores) / 2;
   report.own_utilization = report.cpu_utilization = machine.busy_cores / 2;
+  if (has_zones_) {
+    // The loop's busy time is measured by a clock that includes stolen time.
+    report.loop_utilization = std::min(report.loop_utilization / (1 - machine.permanent_stolen_cores / 2), 1.0);
+    report.own_utilization = report.cpu_utilization = std::max(report.cpu_utilization, report.loop_utilization);
+  }
   report.stolen_share = machine.stolen_cores / 2;
   for (PartitionLoad& partition : report.partitions) {
     partition.load = {};
@@ -139,6 +157,7 @@ void ModeledCluster::run_machine(Machine& machine, KeeperLoad& report) {
 }
 
 void ModeledCluster::store_events(Story& story) {
+  double punctual_share = 1;
   for (const ShardDescriptor& descriptor : story.record.shards) {
     Shard& shard = story.shards[descriptor.id];
     const std::string& leader = list_members(descriptor.partition).front().node.name;
@@ -151,6 +170,7 @@ void ModeledCluster::store_events(Story& story) {
       if (member.node.name != leader) machines_[member.node.name].followed_rate += stored_rate;
     }
 
+    punctual_share *= 1 - machine.late_share;
     const double event_count = shard.offered_rate * kStepSeconds;
     statistics_.event_count += event_count;
     if (machine.served_share < 1) statistics_.delayed_event_count += event_count;
@@ -172,6 +192,8 @@ void ModeledCluster::store_events(Story& story) {
                                      .writer_count = story.writer_count});
     report.busiest_shards.back().load.backlog_event_count = static_cast<uint64_t>(shard.backlog_event_count);
   }
+  statistics_.late_event_count +=
+      story.rate * (kStepSeconds * (1 - punctual_share) + std::exchange(story.frozen_seconds, 0));
 }
 
 void ModeledCluster::run_balancer() {
@@ -193,7 +215,22 @@ void ModeledCluster::run_balancer() {
     }
   }
   update_load_averages(get_view(), 250ms);
-  if (!plan_changes().empty()) statistics_.leader_move_count += apply_plan();
+  move_partitions();
+}
+
+void ModeledCluster::move_partitions() {
+  const std::vector<PartitionRecord> changes = plan_changes();
+  for (const PartitionRecord& partition : changes) {
+    const std::vector<NodeEndpoint>& assignees = get_view().partitions.at(partition.id).assignees;
+    if (!std::ranges::is_permutation(assignees, partition.assignees)) ++statistics_.replica_move_count;
+    if (assignees.front() != partition.assignees.front()) ++statistics_.leader_move_count;
+    if (assignees == partition.assignees) continue;
+    for (auto& [id, story] : stories_) {
+      if (std::ranges::count(story.record.shards, partition.id, &ShardDescriptor::partition) > 0)
+        story.frozen_seconds = std::max(story.frozen_seconds, kFreezeSeconds);
+    }
+  }
+  if (!changes.empty()) apply_plan();
 }
 
 }  // namespace storylog

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <random>
 #include <vector>
@@ -22,13 +23,18 @@ class ModeledCluster : private ClusterViewBuilder {
   struct Statistics {
     size_t handoff_count = 0;
     size_t leader_move_count = 0;
+    size_t replica_move_count = 0;
     double max_delay_seconds = 0;  // The longest time that an event waited for a saturated keeper.
     double event_count = 0;
     double delayed_event_count = 0;  // Their leader was saturated.
     double slow_event_count = 0;     // Their leader was a machine that always loses over 0.3 cores to its host.
+    // They waited for a stalled or saturated leader of any shard of their story, or for a handoff or a new leader.
+    double late_event_count = 0;
   };
 
-  explicit ModeledCluster(uint64_t seed);
+  // With `has_zones`, there are 81 keepers, and keeper `index` is in zone `index` % 3. As on real machines, stolen time
+  // then also raises the event loop's utilization.
+  explicit ModeledCluster(uint64_t seed, bool has_zones = false);
 
   // Creates a story whose rate rises linearly from 0 to `rate` within `ramp_time`.
   StoryId add_story(double rate, Duration ramp_time, uint32_t writer_count = 64);
@@ -37,7 +43,12 @@ class ModeledCluster : private ClusterViewBuilder {
   // The keeper's followers take over at once, and the writers resend what they could not store meanwhile.
   void set_keeper_live(int index, bool is_live);
 
-  Statistics run_for(Duration duration);
+  // Replaces the time that the keeper's machine always loses.
+  void set_stolen_cores(int index, double cores) { machines_.at(get_name(index)).permanent_stolen_cores = cores; }
+
+  // Calls `on_second` at the start of each second.
+  Statistics run_for(
+      Duration duration, const std::function<void()>& on_second = [] {});
   size_t count_shards(StoryId story) const { return stories_.at(story).record.shards.size(); }
 
  private:
@@ -48,6 +59,7 @@ class ModeledCluster : private ClusterViewBuilder {
     double led_rate = 0;           // Including the backlog.
     double followed_rate = 0;
     double served_share = 1;  // Of led_rate.
+    double late_share = 0;    // Of the time, in which its events are late.
     double busy_cores = 0;
     double stolen_cores = 0;
   };
@@ -65,6 +77,7 @@ class ModeledCluster : private ClusterViewBuilder {
     int64_t ramp_step_count = 0;
     uint32_t writer_count = 0;
     MonotonicTime handoff_end_time;
+    double frozen_seconds = 0;  // Since the last step.
     std::map<ShardId, Shard> shards;
   };
 
@@ -75,7 +88,9 @@ class ModeledCluster : private ClusterViewBuilder {
   void run_machine(Machine& machine, KeeperLoad& report);
   void store_events(Story& story);
   void run_balancer();
+  void move_partitions();
 
+  const bool has_zones_;
   std::mt19937_64 random_;
   CoordinatorOptions options_;
   HandoffScheduler scheduler_;

@@ -269,6 +269,40 @@ TEST_F(OverloadPlannerTest, MovesTinyShardsOnlyOffAKeeperThatOneStorySaturates) 
   for (const HandoffIntent& handoff : handoffs) EXPECT_NE(handoff.sources.front().id, ShardId{1});
 }
 
+TEST_F(OverloadPlannerTest, MovesNoTinyShardOffASaturatedKeeperWithSeveralLargeOnes) {
+  for (int index = 1; index < 100; ++index) {
+    get_led_partition(index).load.events_per_second = 130'000;
+    get_keeper(index).load.loop_utilization = get_keeper(index).load.own_utilization = 0.6;
+  }
+  for (int index = 0; index < 2; ++index) add_story(110'000, 110'000).is_shard_count_pinned = true;
+  for (int index = 0; index < 8; ++index) add_story(3000, 3000);
+  EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, AssumesTheEarlierLoadOfAPartitionDuringAChangeOfEpoch) {
+  for (int index = 0; index < 100; ++index) {
+    get_led_partition(index).load.events_per_second = 100'000;
+    get_keeper(index).load.loop_utilization = get_keeper(index).load.own_utilization = 0.6;
+  }
+  repeat_reports(10s);
+  const LoadModel before(get_view(), 1);
+  PartitionLoad& report = get_led_partition();
+  const auto estimate_change = [&] {
+    return LoadModel(get_view(), 1).get_leader_utilization(report.partition) -
+           before.get_leader_utilization(report.partition);
+  };
+  report.is_leader = false;  // The epoch is fenced.
+  report.load = {};
+  repeat_reports(750ms);
+  EXPECT_NEAR(estimate_change(), 0, 0.01);
+  report.is_leader = true;
+  ++report.epoch.value;
+  repeat_reports(750ms);
+  EXPECT_NEAR(estimate_change(), 0, 0.01);
+  repeat_reports(500ms);
+  EXPECT_LT(estimate_change(), -0.2);
+}
+
 TEST_F(OverloadPlannerTest, MovesShardOffSlowKeeperThatIsNotBusy) {
   for (int index = 1; index < 100; ++index) get_led_partition(index).load.events_per_second = 5000;
   for (auto& [name, node] : get_view().nodes) node.load.loop_utilization = node.load.own_utilization = 0.2;

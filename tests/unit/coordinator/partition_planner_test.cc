@@ -55,6 +55,66 @@ class PartitionPlannerTest : public testing::Test, public ClusterViewBuilder {
   }
 };
 
+// The parameter is the number of keepers.
+class SlowKeeperPlacementTest : public PartitionPlannerTest, public testing::WithParamInterface<int> {
+ protected:
+  void load_leaders() {
+    for (auto& [name, node] : get_view().nodes) {
+      node.load.loop_utilization = 0.5;
+      for (PartitionLoad& report : node.load.partitions) report.load.events_per_second = report.is_leader ? 50'000 : 0;
+    }
+  }
+
+  // Returns the number of replicas that move.
+  int apply_plans_under_load() {
+    int copy_count = 0;
+    for (load_leaders(); !plan_changes().empty(); load_leaders()) {
+      for (const PartitionRecord& partition : plan_changes()) {
+        const auto stored = get_view().partitions.find(partition.id);
+        if (stored == get_view().partitions.end()) continue;
+        if (!std::ranges::is_permutation(partition.assignees, stored->second.assignees)) ++copy_count;
+      }
+      apply_plan();
+    }
+    return copy_count;
+  }
+};
+
+TEST_P(SlowKeeperPlacementTest, AKeeperThatWasSlowLeadsAgainWithoutACopy) {
+  start_keepers(GetParam());
+  for (int index = 0; index < GetParam(); ++index) {
+    const auto partitions = get_view().partitions;
+    const int other_index = (index + GetParam() / 2) % GetParam();
+    get_keeper(index).remaining_slow_time = get_keeper(other_index).remaining_slow_time = 1s;
+    apply_all_plans();
+    ASSERT_EQ(count_usage().at(get_name(index)).leader_count, 0);
+    get_keeper(index).remaining_slow_time = 0s;
+    apply_all_plans();
+    EXPECT_EQ(count_usage().at(get_name(index)).leader_count, 1);
+    get_keeper(other_index).remaining_slow_time = 0s;
+    apply_all_plans();
+    for (const auto& [id, partition] : get_view().partitions)
+      ASSERT_TRUE(std::ranges::is_permutation(partition.assignees, partitions.at(id).assignees)) << index;
+    expect_balanced_placement(GetParam());
+  }
+}
+
+TEST_P(SlowKeeperPlacementTest, ABusyClusterCopiesReplicasOnlyForANewKeeper) {
+  start_keepers(GetParam());
+  // Swapping two replicas keeps three on each keeper, but makes more pairs of keepers share a partition.
+  std::vector<NodeEndpoint*> followers;
+  for (auto& [id, partition] : get_view().partitions) followers.push_back(&partition.assignees.back());
+  std::swap(*followers.front(), *followers[followers.size() / 2]);
+  for (auto& [id, partition] : get_view().partitions) partition.standbys.clear();
+  activate_epochs();
+  EXPECT_EQ(apply_plans_under_load(), 0);
+  add_keeper(GetParam());
+  EXPECT_GT(apply_plans_under_load(), 0);
+  EXPECT_EQ(count_usage().at(get_name(GetParam())).assignee_count, 3);
+}
+
+INSTANTIATE_TEST_SUITE_P(KeeperCounts, SlowKeeperPlacementTest, testing::Values(16, 27, 81));
+
 TEST_F(PartitionPlannerTest, CreatesNothingForOneKeeper) {
   add_keeper(0);
   EXPECT_THAT(plan_changes(), IsEmpty());
