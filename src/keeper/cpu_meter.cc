@@ -42,7 +42,8 @@ double CpuMeter::get_tick_utilization() const {
 }
 
 bool CpuMeter::is_loop_bottleneck() const {
-  return core_count_ < 1.5 || loop_utilization_ > machine_utilization_ / kSaturatedMachineUtilization;
+  // The loop's time includes stolen time, so the machine's must too.
+  return core_count_ < 1.5 || loop_utilization_ > (machine_utilization_ + stolen_share_) / kSaturatedMachineUtilization;
 }
 
 }  // namespace storylog::keeper

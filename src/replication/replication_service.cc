@@ -229,10 +229,8 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
         context_.follower_latency = std::max(context_.follower_latency, leader->get_latencies().get_follower_latency());
     }
     const MonotonicTime now = context_.get_monotonic_time();
-    // A hypervisor that withholds this much also stops the whole machine for longer than the shortest timeout.
-    constexpr double kMaxSteadyStolenShare = 0.02;
-    if (context_.is_cpu_saturated || host_.get_stolen_cpu_share() > kMaxSteadyStolenShare)
-      context_.stall_history.record_cpu_shortage(now);
+    if (context_.is_cpu_saturated) context_.stall_history.record_cpu_shortage(now);
+    context_.stall_history.record_stolen_share(host_.get_stolen_cpu_share(), now);
     context_.announced_silence_timeout = context_.stall_history.get_silence_timeout(now, context_.follower_latency);
   }
 

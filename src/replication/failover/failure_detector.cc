@@ -58,7 +58,19 @@ void FailureDetector::poll_link(Duration check_gap) {
 
 Duration FailureDetector::get_silence_timeout() const {
   const ReplicationContext& context = state_.context;
-  return std::max(link_->silence_timeout, context.stall_history.get_silence_timeout(get_time())) + context.link_delay;
+  // This keeper's own stalls are not counted, so only the leader's extend the timeout beyond failover_timeout.
+  const Duration own_timeout =
+      std::min(context.stall_history.get_silence_timeout(get_time()), context.options.failover_timeout);
+  return std::max(link_->silence_timeout, own_timeout) + context.link_delay;
+}
+
+Duration FailureDetector::get_commit_timeout() const {
+  const ReplicationContext& context = state_.context;
+  const std::vector<EpochMember>& members = get_active_epoch(state_.key.get_record()).members;
+  Duration announced_timeout = has_active_link() ? link_->silence_timeout : 0ns;
+  if (!members.empty() && members.front().incarnation == context.node.self.incarnation)
+    announced_timeout = context.announced_silence_timeout;
+  return std::max(context.options.failover_timeout, announced_timeout) + context.link_delay;
 }
 
 MonotonicTime FailureDetector::get_progress_time() const {
@@ -73,7 +85,7 @@ Duration FailureDetector::check_leader() {
   if (check_gap > timeout / 2 || !context.is_available(context.get_node_status())) postpone_failover(timeout / 2);
   if (has_active_link()) poll_link(check_gap);
   if (link_) poll_slow_transfer();
-  MonotonicTime deadline = get_progress_time() + timeout + context.link_delay;
+  MonotonicTime deadline = get_progress_time() + get_commit_timeout();
   if (has_active_link())
     deadline = std::min(deadline, link_->close_time.value_or(link_->receive_time + get_silence_timeout()));
   MonotonicTime probe_time = std::max(deadline, postponed_until_) - get_probe_duration(timeout);
@@ -98,8 +110,7 @@ void FailureDetector::postpone_next_attempt() {
 
 bool FailureDetector::has_working_leader() const {
   const MonotonicTime now = get_time();
-  const ReplicationContext& context = state_.context;
-  if (get_progress_time() + (context.options.failover_timeout + context.link_delay) * 2 / 3 <= now) return false;
+  if (get_progress_time() + get_commit_timeout() * 2 / 3 <= now) return false;
   return !has_active_link() ||
          (link_->channel.is_connected() && now - link_->receive_time < get_silence_timeout() * 2 / 3);
 }

@@ -8,7 +8,8 @@ namespace storylog {
 
 // Decides when a replica starts a failover: when nothing has committed for `failover_timeout`, when the leader has sent
 // nothing for the shorter silence timeout, or when its connection has closed. It does not count time during which this
-// keeper itself was paused or its own disk stalled, and extends both timeouts by the delay of its links.
+// keeper itself was paused or its own disk stalled, and extends both timeouts by the delay of its links. A leader
+// whose machine loses CPU time to its hypervisor announces a longer timeout, which replaces both.
 //
 // A suspicion only starts a probe. A leader that answers it is judged by its commits alone.
 class FailureDetector {
@@ -54,6 +55,7 @@ class FailureDetector {
   void poll_link(Duration check_gap);
   void poll_slow_transfer();
   Duration get_silence_timeout() const;
+  Duration get_commit_timeout() const;
   // Returns when the leader last committed, or was transferring a large entry.
   MonotonicTime get_progress_time() const;
 

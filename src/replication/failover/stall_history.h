@@ -13,6 +13,7 @@ namespace storylog {
 //
 // The result lies between three eighths of `failover_timeout` and all of it, where it starts. A single delay raises it
 // for seconds. Delays that recur raise it further and for minutes, because such a machine also has much longer ones.
+// Only a hypervisor that steals much CPU time raises it beyond `failover_timeout`.
 class StallHistory {
  public:
   StallHistory(const ReplicationOptions& options, MonotonicTime now)
@@ -36,12 +37,21 @@ class StallHistory {
   // Gives the longest timeout for the next seconds, without counting as a stall.
   void record_cpu_shortage(MonotonicTime now) { recent_peak_.add_sample(max_timeout_, now); }
 
+  // `share` is the part of the machine's recent CPU time that its hypervisor has withheld. Such a machine stops for
+  // longer than `failover_timeout`, but usually for less time than a failover costs.
+  void record_stolen_share(double share, MonotonicTime now) {
+    if (share > kMaxSteadyStolenShare) record_cpu_shortage(now);
+    const double factor = std::min(kExtensionPerStolenShare * (share - kMinExtendingStolenShare), kMaxExtensionFactor);
+    extension_peak_.add_sample(std::chrono::duration_cast<Duration>(max_timeout_ * factor), now);
+  }
+
   // `latency` is a further delay that applies now.
   Duration get_silence_timeout(MonotonicTime now, Duration latency = {}) const {
-    if (now < observation_end_) return max_timeout_;
+    const Duration extension = extension_peak_.get_value(now);
+    if (now < observation_end_) return max_timeout_ + extension;
     const Duration margin = std::max(kRecentDelayFactor * std::max(recent_peak_.get_value(now), latency),
                                      kRecurringDelayFactor * (recurring_peak_.get_value(now) - kSteadyDelay));
-    return std::min(min_timeout_ + margin, max_timeout_);
+    return std::min(min_timeout_ + margin, max_timeout_) + extension;
   }
 
  private:
@@ -64,6 +74,10 @@ class StallHistory {
 
   static constexpr int kRecentDelayFactor = 2;
   static constexpr int kRecurringDelayFactor = 8;
+  static constexpr double kMaxSteadyStolenShare = 0.02;
+  static constexpr double kMinExtendingStolenShare = 0.1;
+  static constexpr double kExtensionPerStolenShare = 5;  // This and the next are multiples of failover_timeout.
+  static constexpr double kMaxExtensionFactor = 1.5;
   static constexpr Duration kSteadyDelay = std::chrono::milliseconds(10);
   static constexpr Duration kMinObservationDuration = std::chrono::seconds(12);
   static constexpr Duration kMinStallGap = std::chrono::seconds(1);  // Closer delays belong to one stall.
@@ -72,6 +86,7 @@ class StallHistory {
   const Duration min_timeout_;
   const MonotonicTime observation_end_;  // Until then, the absence of stalls may be chance.
   DecayingPeak recent_peak_{std::chrono::seconds(4)};
+  DecayingPeak extension_peak_{std::chrono::seconds(4)};
   MonotonicTime stall_time_ = MonotonicTime::min();  // The start of the last stall.
   Duration stall_delay_{};
   DecayingPeak earlier_peak_{std::chrono::minutes(2)};    // Of the stalls before the last one.

@@ -120,9 +120,12 @@ bool FollowerStream::has_failed() const {
 
 bool FollowerStream::is_leader_sync_stalled() const {
   const ReplicationContext& context = state_.context;
+  const MonotonicTime now = context.get_monotonic_time();
   // Beyond the gap between entries, the follower's silence is a sync that it has not reported yet.
-  const Duration silence = context.get_monotonic_time() - last_acknowledgement_time_ - context.options.idle_interval;
-  return context.wal.get_sync_delay() >
+  const Duration silence = now - last_acknowledgement_time_ - context.options.idle_interval;
+  // A sync that began before this keeper was paused may have finished long ago.
+  const MonotonicTime start_time = std::max(now - context.wal.get_sync_delay(), context.last_stall_time);
+  return now - start_time >
          context.options.failover_timeout + kSyncsPerCommit * std::max(status_.peak_sync_duration, silence);
 }
 

@@ -38,6 +38,10 @@ TEST(CpuMeterTest, LoopIsTheBottleneckUnlessSeveralCoresSaturateFirst) {
   EXPECT_FALSE(measure_steady_load(430ms, {.busy = 1s, .idle = 1s}).is_loop_bottleneck());
 }
 
+TEST(CpuMeterTest, StolenTimeDoesNotMakeTheLoopOfASmallMachineTheBottleneck) {
+  EXPECT_FALSE(measure_steady_load(650ms, {.busy = 840ms, .stolen = 790ms, .idle = 370ms}).is_loop_bottleneck());
+}
+
 TEST(CpuMeterTest, CountsOtherProcessesOfALargeMachineOnlyIfFewCoresAreIdle) {
   EXPECT_NEAR(measure_steady_load(100ms, {.busy = 26s, .idle = 6s}).get_utilization(), 0.1, 0.01);
   const CpuMeter meter = measure_steady_load(100ms, {.busy = 31s, .idle = 1s});

@@ -103,6 +103,45 @@ TEST_P(FailureDetectorTest, KeepsALeaderThatAnswersWhileAllDisksStall) {
   EXPECT_EQ(get_claim_count(), claim_count);
 }
 
+TEST_P(FailureDetectorTest, KeepsALeaderThatItsHypervisorStopsForLongerThanTheFailoverTimeout) {
+  wait_until_steady();
+  get_keeper(0).set_stolen_cpu_share(0.4);
+  const uint64_t claim_count = get_claim_count();
+  for (int round = 0; round < 20; ++round) {
+    simulator_.run_for(simulator_.get_random().draw_duration({200ms, 2s}));
+    pause_leader(simulator_.get_random().draw_duration({200ms, 400ms}));
+  }
+  simulator_.run_for(1s);
+  EXPECT_EQ(get_claim_count(), claim_count);
+  get_process(0).pause();
+  EXPECT_LT(measure_freeze(2s) / 1ms, 550);
+}
+
+TEST_P(FailureDetectorTest, ReplacesAKilledLeaderAtOnceDespiteStolenTime) {
+  get_keeper(0).set_stolen_cpu_share(0.6);
+  simulator_.run_for(1s);
+  get_process(0).kill();
+  EXPECT_LT(measure_freeze(1s) / 1ms, 45);
+}
+
+TEST_P(FailureDetectorTest, FollowersThatLoseCpuTimeWaitAtMostForTheFailoverTimeout) {
+  get_keeper(1).set_stolen_cpu_share(0.6);
+  get_keeper(2).set_stolen_cpu_share(0.6);
+  wait_until_steady();
+  get_process(0).pause();
+  EXPECT_LT(measure_freeze(1s) / 1ms, 240);
+}
+
+TEST_P(FailureDetectorTest, ForgetsStolenTime) {
+  get_keeper(0).set_stolen_cpu_share(0.6);
+  simulator_.run_for(5s);
+  get_keeper(0).set_stolen_cpu_share(0);
+  simulator_.run_for(15s);
+  wait_until_steady();
+  get_process(0).pause();
+  EXPECT_LT(measure_freeze(1s) / 1ms, 110);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, FailureDetectorTest, testing::Range(1, 13));
 
 }  // namespace

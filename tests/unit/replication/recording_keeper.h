@@ -29,6 +29,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   bool was_readable_at(LogIndex index) const { return readable_indexes_.contains(index); }
 
   // Pads the entries that this keeper creates, which are then not compressed.
+  void set_stolen_cpu_share(double share) { stolen_cpu_share_ = share; }
   void set_padding_bytes_per_second(size_t bytes_per_second) {
     padding_bytes_per_second_ = bytes_per_second;
     last_entry_time_ = runtime_.get_monotonic_time();
@@ -86,6 +87,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
 
   EntryContent make_loss_content() const override { return {SharedBytes(std::string("loss"))}; }
   void handle_route_change() override {}
+  double get_stolen_cpu_share() const override { return stolen_cpu_share_; }
 
  private:
   Runtime& runtime_;
@@ -95,6 +97,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   LogIndex applied_index_ = 0;
   LogIndex snapshot_index_ = 0;
   size_t skip_count_ = 0;
+  double stolen_cpu_share_ = 0;
   size_t padding_bytes_per_second_ = 0;
   MonotonicTime last_entry_time_;
   std::set<LogIndex> readable_indexes_;
