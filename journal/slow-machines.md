@@ -14,19 +14,19 @@ A zone's power loss failed 1,197 appends. This entry reads the logs and the per-
 | Replicas moved | The reverted replacement of marks, and two rules of the planner. A keeper that led nothing counted as having a fourth replica. When its mark ended, it got the first surplus partition by number, even if that needed a copy |
 | False failovers | Of 16 in four runs of both versions, 13 deposed a leader that had lost over 0.5 cores in the previous two seconds |
 | Other epochs | A leader that resumed from a stall of over 200 ms took its sync in progress for a stalled disk, and handed over. The simulator showed this; the logs name no cause |
-| 17 hot shards against 11, and 4 against 1 | Both are of df9060f8, which scaled up the reported utilization: a shard of 20,000 events/s cost 0.40-0.42, against 0.20-0.24 in 0.4.0. After [that fix](steady-path-limits.md), the counts were 14 and 13, against 17 with 0.4.0 |
+| 17 hot shards against 11, and 4 against 1 | Both are of df9060f8, which scaled up the reported utilization: the balancer's limit was 1.01 in the steady state, against 0.68. After [that fix](steady-path-limits.md), the counts at full size were 14 and 13, against 17 with 0.4.0. The small size was not run again |
 | Splits and moves during changes of epoch | A leader reports no load while it is fenced, and measures it anew afterwards. During a zone's second wave, the limit fell from 1.12 to 0.55, the cost of an event rose by half, and the hot story got three more shards |
 | 172 handoffs around a zone's loss | That, and the rule that moves even the smallest neighbors of a dominant story. It took any shard above a cost of 0.3 as dominant, and moved shards of 500 events/s. Each successor loads its id filters from a saturated merger, which took 2.7 s at p99 |
 | The second wave | 53 leaders dropped their lost follower within a second. The two remaining etcd members took 300-500 ms for each claim and 550-850 ms for each activation, during which the partition is fenced |
 | Repair work | **Not a cause.** With three zones no replica is copied, merged files are repaired after 30 s, and id indexes after ten minutes. The run ended ten seconds after the loss |
 
-A slow machine with little load is tolerable: leaders that lost 0.9 cores had an append p99 of 73 ms at 2,500 events/s, and those that lost 0.7-0.8 had 280-680 ms at 5,000-15,000. What matters most is the shards of
+A slow machine with little load is tolerable: leaders that lost 0.9 cores had an append p99 of 73 ms at 2,500 events/s, and those that lost 0.7-0.8 had up to 280-680 ms at 5,000-15,000. What matters most is the shards of
 split stories, since each of them delays the whole story.
 
 ## The model
 
 `ModeledCluster` runs the real planners. It now counts **late events**: those that wait for a saturated or stalled leader of any shard of their story, for a handoff or for a new leader. A machine stalls for
-0.25 × (stolen cores × its load)² of the time, which fits the share of appends above 100 ms on eleven real leaders within a factor of about five. A handoff freezes its story for 100 ms, plus 200 ms for each stolen core.
+0.25 × (stolen cores × its load)² of the time, a rough fit to the share of appends above 100 ms on real leaders. A handoff freezes its story for 100 ms, plus 200 ms for each stolen core.
 
 The runs below replay the real traces of stolen time on shuffled machines: two quiet runs (0.14-0.17 cores) and two noisy ones (0.32-0.35), four seeds each. The modeled keepers are slower than the real ones, so the load is
 62% of the campaign's. Cells are means of the share of late events in %, in the 30 steady seconds and the next 50. **They rank the rules, and predict no latency.** Differences below a fifth are noise.
