@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or set of measurements: the problem, the options, their numbers, and the wrong guesses.
-An entry describes the code of its time. The [manual](../docs/README.md) describes today's.
+An entry describes the code of its time. The [manual](../docs/README.md) describes today's. The developers, testers and reviewers that entries mention are models.
 
 ## Read these first
 
@@ -165,6 +165,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 ## Testing
 
+- [newcomer-test](newcomer-test.md): What stopped a first reader of the manual, and what was untrue in it
 - [ci-phases](ci-phases.md): Concurrent phases and shared caches in CI
 - [simulation](simulation.md): The design of the simulation, and the bugs that it found
 - [fault-testing](fault-testing.md): Recording and checking real clusters
