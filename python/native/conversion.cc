@@ -2,7 +2,6 @@
 
 #include <utility>
 
-#include "client/read/read_position.h"
 #include "core/names.h"
 
 namespace storylog::python {
@@ -24,8 +23,9 @@ class TextCache {
 };
 
 py::list convert_events(const EventBatch& batch) {
-  const py::object event_class =
-      get_result_class("_get_event_class")(get_nanoseconds(decode_deleted_through(batch.cursor)));
+  const FollowOrigin origin = batch.events.empty() ? FollowOrigin() : batch.events.front().follow_origin;
+  const py::object event_class = get_result_class("_get_event_class")(get_nanoseconds(origin.deleted_through),
+                                                                      get_nanoseconds(origin.running_time_end));
   TextCache story;
   TextCache kind;
   TextCache run_id;

@@ -1,7 +1,6 @@
 // The extension module storylog._native, whose interface _native.pyi describes.
 #include "admin_bindings.h"
 #include "claim_bindings.h"
-#include "client/read/read_position.h"
 #include "client/threaded/spool_registry.h"
 #include "completion_queue.h"
 #include "conversion.h"
@@ -177,8 +176,9 @@ void bind_reader(py::module_& module) {
       .def("cancel", &Reader::cancel);
   py::class_<EventSource>(module, "EventSource").def("scan", &start_scan).def("follow", &start_follow);
   module.def("make_cursor", [](int64_t timestamp, std::string_view story, std::string_view operation_id,
-                               int64_t deleted_through) {
-    return make_cursor(Event{make_timestamp(timestamp), story, operation_id}, make_timestamp(deleted_through));
+                               int64_t deleted_through, int64_t running_time_end) {
+    return make_cursor(Event{.timestamp = make_timestamp(timestamp), .story = story, .operation_id = operation_id,
+.follow_origin = {make_timestamp(deleted_through), make_timestamp(running_time_end)}});
   });
 }
 

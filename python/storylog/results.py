@@ -66,7 +66,7 @@ class Event(NamedTuple):
     @property
     def cursor(self) -> str | None:
         """Makes `follow` resume directly after this event. None for a provisional event."""
-        return None if self.provisional else _native.make_cursor(self.timestamp, self.story, self.operation_id, 0)
+        return None if self.provisional else _native.make_cursor(self.timestamp, self.story, self.operation_id, 0, 0)
 
     def json(self) -> Any:
         """Return the payload, parsed as JSON."""
@@ -74,8 +74,8 @@ class Event(NamedTuple):
 
 
 @functools.lru_cache(maxsize=1024)
-def _get_event_class(deleted_through: int) -> type[Event]:
-    """Return the class of the events whose cursors have `deleted_through`, which must not be a field of the tuple."""
+def _get_event_class(deleted_through: int, running_time_end: int) -> type[Event]:
+    """Return the class of the events whose cursors have these times, which must not be fields of the tuple."""
     if not deleted_through:
         return Event
 
@@ -84,17 +84,17 @@ def _get_event_class(deleted_through: int) -> type[Event]:
 
         @property
         def cursor(self) -> str:
-            return _native.make_cursor(self.timestamp, self.story, self.operation_id, deleted_through)
+            return _native.make_cursor(self.timestamp, self.story, self.operation_id, deleted_through, running_time_end)
 
         def __reduce__(self) -> tuple[Any, ...]:
-            return _unpickle_event, (deleted_through, *self)
+            return functools.partial(_unpickle_event, running_time_end=running_time_end), (deleted_through, *self)
 
     FollowedEvent.__name__ = Event.__name__  # For repr.
     return FollowedEvent
 
 
-def _unpickle_event(deleted_through: int, *fields: Any) -> Event:
-    return _get_event_class(deleted_through)(*fields)
+def _unpickle_event(deleted_through: int, *fields: Any, running_time_end: int = 0) -> Event:
+    return _get_event_class(deleted_through, running_time_end)(*fields)
 
 
 class LostRange(NamedTuple):

@@ -16,6 +16,7 @@
 #include "schema/protocol/metrics_messages.h"
 #include "schema/protocol/process_messages.h"
 #include "schema/protocol/read_messages.h"
+#include "schema/protocol/membership_messages.h"
 #include "schema/protocol/route_messages.h"
 #include "schema/protocol/story_state_messages.h"
 #include "schema/quota_messages.h"
@@ -111,6 +112,8 @@ void AccessPolicy::add_coordinator_rules() {
   });
 
   require_path_right<ListStoryRecordsRequest>(Right::kRead);
+  require_path_right<GetEarlierCutoffRequest>(Right::kRead);
+  require_path_right<ConfirmAbsenceRequest>(Right::kRead);
   require_path_right<DescribeStoryRequest>(Right::kRead);
   add_rule<GetChangeCountRequest>([](const TokenRights& rights, const GetChangeCountRequest& request) {
     if (request.target != ChangeTarget::kStory) return rights.check_right(Right::kAdmin, std::nullopt);

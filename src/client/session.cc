@@ -75,8 +75,12 @@ void Session::schedule_shard_lookup(const std::shared_ptr<ShardLookup>& lookup) 
   };
   schedule_task(lookup->interval, [this, lookup, on_reply] {
     if (!lookup->callback) return;
+    const auto cached = layouts_.find(lookup->request.path);
+    const StoryId known_story = cached != layouts_.end() ? cached->second.story.id : lookup->known_layout.story.id;
+    const GetShardsRequest request{lookup->request.path,
+                                   lookup->request.expected_story ? lookup->request.expected_story : known_story};
     if (const std::optional<Address> keeper = routes_.select_next_keeper(lookup->keeper_index))
-      rpc_client_.call(*keeper, GetShardsRequest{lookup->request.path}, kShardLookupTimeout, on_reply);
+      rpc_client_.call(*keeper, request, kShardLookupTimeout, on_reply);
     schedule_shard_lookup(lookup);
   });
 }

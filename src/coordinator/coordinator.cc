@@ -12,6 +12,7 @@
 #include "coordinator/loss/loss_repair.h"
 #include "coordinator/quotas/quota_service.h"
 #include "coordinator/stories/lookup_service.h"
+#include "coordinator/stories/membership_service.h"
 #include "coordinator/stories/running_time_writer.h"
 #include "coordinator/stories/story_admin_service.h"
 
@@ -36,6 +37,7 @@ class Coordinator::Implementation {
   struct Services {
     Services(CoordinatorContext& context, StoryDriver& driver, const BalancerElection& election)
         : lookup(context, driver),
+          membership(context),
           story_admin(context, driver),
           loss_admin(context, driver),
           node_admin(context),
@@ -46,6 +48,7 @@ class Coordinator::Implementation {
     }
 
     LookupService lookup;
+    MembershipService membership;
     StoryAdminService story_admin;
     LossAdminService loss_admin;
     NodeAdminService node_admin;

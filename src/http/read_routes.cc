@@ -1,4 +1,3 @@
-#include "client/read/read_position.h"
 #include "http/read_thread.h"
 #include "http/routes.h"
 #include "json/json_forms.h"
@@ -15,7 +14,7 @@ struct JsonLinesFormat {
   static constexpr std::string_view kContentType = kJsonLinesType;
   static constexpr bool kIsEndless = false;
 
-  static void append_event(std::string& output, const Event& event, Timestamp /*deleted_through*/) {
+  static void append_event(std::string& output, const Event& event) {
     append_event_json(output, event);
     output += '\n';
   }
@@ -29,8 +28,8 @@ struct EventStreamFormat {
   static constexpr std::string_view kContentType = "text/event-stream";
   static constexpr bool kIsEndless = true;
 
-  static void append_event(std::string& output, const Event& event, Timestamp deleted_through) {
-    output.append("id: ").append(make_cursor(event, deleted_through)).append("\ndata: ");
+  static void append_event(std::string& output, const Event& event) {
+    output.append("id: ").append(make_cursor(event)).append("\ndata: ");
     append_event_json(output, event);
     output += "\n\n";
   }
@@ -77,8 +76,7 @@ class ReadHandler final : public RequestHandler {
   static std::string format_batch(const EventBatch& batch) {
     std::string output;
     output.reserve(estimate_json_bytes(batch.events));
-    const Timestamp deleted_through = decode_deleted_through(batch.cursor);
-    for (const Event& event : batch.events) Format::append_event(output, event, deleted_through);
+    for (const Event& event : batch.events) Format::append_event(output, event);
     output += Format::format_batch_end(batch);
     return output;
   }

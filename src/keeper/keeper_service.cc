@@ -118,7 +118,10 @@ void KeeperService::register_handlers() {
   });
   server.register_handler<GetShardsRequest>(
       [this](const GetShardsRequest& request, const Responder<GetShardsReply>& responder) {
-        lookup_service_.handle_request(request, responder);
+        if (!request.is_local) return lookup_service_.handle_request(request, responder);
+        GetShardsReply reply{request.story};
+        for (const auto& [partition, replica] : replicas_) replica.add_open_shards(request, reply);
+        responder.send_reply(reply);
       });
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
     if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice);

@@ -267,6 +267,16 @@ void PartitionReplica::run_maintenance(Duration interval) {
   leadership_->proposer.maintain_snapshots();
 }
 
+void PartitionReplica::add_open_shards(const GetShardsRequest& request, GetShardsReply& reply) const {
+  const std::set<ShardId>* const shards = partition_.state.find_story_shards(request.story);
+  if (shards == nullptr || !partition_.log.check_readable()) return;
+  for (const ShardId id : *shards) {
+    const StoredShard* const shard = partition_.state.find_open_shard(id);
+    // The caller's right was checked for the path.
+    if (shard != nullptr && shard->record.story.path == request.path) reply.shards.push_back(shard->record.shard);
+  }
+}
+
 PartitionLoad PartitionReplica::make_load_report() const {
   PartitionLoad report{.partition = partition_.id,
                        .epoch = get_route().epoch,

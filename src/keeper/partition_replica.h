@@ -77,6 +77,8 @@ class PartitionReplica final : public StateMachine {
   FeedIndex& get_feed_index() { return feed_index_; }
   size_t get_index_bytes() const { return partition_.state.get_index_bytes(); }
   const PartitionState& get_state() const { return partition_.state; }
+  // Adds nothing unless the replica serves reads.
+  void add_open_shards(const GetShardsRequest& request, GetShardsReply& reply) const;
   PartitionLoad make_load_report() const;
   void add_chronicle_loads(ChronicleLoads& loads) const {
     if (leadership_) leadership_->load_meter.add_chronicle_loads(partition_.state, loads);

@@ -8,6 +8,7 @@
 #include "schema/protocol/claim_messages.h"
 #include "schema/protocol/follow_messages.h"
 #include "schema/protocol/read_messages.h"
+#include "schema/protocol/membership_messages.h"
 #include "schema/protocol/route_messages.h"
 #include "schema/protocol/story_state_messages.h"
 #include "unit/tiers/tier_cluster.h"
@@ -73,6 +74,8 @@ TEST_P(ArbitraryRequestTest, ReadRequestsDoNoHarm) {
     send_request<ReadTierRequest>(NodeRole::kMerger);
     send_request<GetWatermarksRequest>(NodeRole::kMerger);
     send_request<GetStoryRequest>(NodeRole::kCoordinator);
+    send_request<GetEarlierCutoffRequest>(NodeRole::kCoordinator);
+    send_request<ConfirmAbsenceRequest>(NodeRole::kCoordinator);
     send_request<DescribeStoryRequest>(NodeRole::kCoordinator);
     send_request<ListStoriesRequest>(NodeRole::kCoordinator);
     send_request<ListChroniclesRequest>(NodeRole::kCoordinator);

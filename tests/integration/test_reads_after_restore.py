@@ -196,7 +196,7 @@ def test_follow_continues_after_a_restore_loses_a_skipped_story(cluster, client,
         pending_read.result()
 
 
-def test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story(cluster, client, tmp_path, request):
+def test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story(cluster, client, tmp_path):
     backup = create_backup(cluster, client, tmp_path / "backup")
     start = client.story("new/scratch").append("first").timestamp
     options = {"skip_lost": True, "skip_expired": True, "timeout": 120}
@@ -213,10 +213,12 @@ def test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story
         client.story("c/old").append("last")
         read_through_payload(control_stream, b"last")
 
-        reason = "a missing chronicle has no registry in which the follow could watch the path"
-        request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
         wait_until(pending_read.done, timeout_seconds=10)
         assert pending_read.exception() is None
+
+        client.story("new/scratch").append("recreated")
+        client.story("c/old").append("after")
+        assert [next(stream).payload for _ in range(2)] == [b"recreated", b"after"]
 
 
 def test_connected_client_does_not_find_a_lost_story(cluster, client, tmp_path):

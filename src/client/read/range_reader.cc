@@ -40,7 +40,7 @@ ReadSpecification specify_replay(std::vector<std::string> sources, ReplayOptions
 ReadSpecification specify_follow(std::vector<std::string> sources, FollowOptions options) {
   ReadSpecification specification = specify_read(std::move(sources), options);
   specification.cursor = std::move(options.cursor);
-  specification.parameters.followed_stories = std::make_shared<std::map<std::string, StoryId>>();
+  specification.parameters.follow_history = std::make_shared<FollowHistory>();
   return specification;
 }
 
@@ -49,7 +49,7 @@ EventBatch extract_omissions(EventBatch& batch) {
   const Event& first = batch.events.front();
   return {.complete_through = std::min(batch.complete_through, first.timestamp),
           .cursor = encode_cursor({first.timestamp, std::string(first.story), std::string(first.operation_id)},
-                                  decode_deleted_through(batch.cursor)),
+                                  first.follow_origin),
           .lost_ranges = std::exchange(batch.lost_ranges, {}),
           .skipped_stories = std::exchange(batch.skipped_stories, {})};
 }
@@ -74,7 +74,11 @@ class RangeReader::Implementation {
   void set_id_expiry_observer(std::function<void(Timestamp)> observer) {
     specification_.parameters.id_expiry_observer = std::move(observer);
   }
-  void set_open_start_observer(Task observer) { open_start_observer_ = std::move(observer); }
+  void set_open_start_observer(Task observer) {
+    if (specification_.wait) return;
+    open_start_observer_ = std::move(observer);
+    specification_.parameters.open_start_observer = [this] { report_open_start(); };
+  }
 
   void read_batch(Callback<EventBatch> callback) {
     STORYLOG_CHECK(!callback_, "another read_batch call is pending");
@@ -103,35 +107,35 @@ class RangeReader::Implementation {
       specification_.requires_fresh_layouts = false;
       if (!plan) return handle_error(plan.error());
       is_story_replay_ = specification_.wait && plan->registries.empty();
-      if (open_start_observer_ && !specification_.wait && has_open_start(*plan))
-        session_.schedule_task(kOpenStartDelay, scope_.bind(std::exchange(open_start_observer_, nullptr)));
+      const Now* const now = specification_.start ? std::get_if<Now>(&*specification_.start) : nullptr;
+      if (now != nullptr && now->offset >= 0ns) report_open_start();
       if (!specification_.wait) save_follow_start(plan->parameters);
       scan_ = std::make_unique<SelectingScan>(session_, std::move(*plan), [this] { advance_scan(); });
     });
   }
 
-  bool has_open_start(const ReadPlan& plan) const {
-    // The plan lacks the acceptance windows of a chronicle's stories.
-    const Now* const now = specification_.start ? std::get_if<Now>(&*specification_.start) : nullptr;
-    if (now != nullptr && now->offset >= 0ns) return true;
-    return std::ranges::any_of(plan.stories, [&](const StoryLayout& layout) {
-      return plan.parameters.start.timestamp > session_.estimate_cluster_time() - layout.story.acceptance_window;
-    });
+  void report_open_start() {
+    if (open_start_observer_)
+      session_.schedule_task(kOpenStartDelay, scope_.bind(std::exchange(open_start_observer_, nullptr)));
   }
 
   void save_follow_start(const ReadParameters& parameters) {
     if (specification_.start) set_cursor(encode_cursor(parameters.start));
     specification_.parameters.starts_at_retained_times = parameters.starts_at_retained_times;
-    specification_.parameters.follow_start = parameters.follow_start;
     if (has_returned_batch_) return;
-    deleted_through_ = parameters.follow_start ? session_.convert_to_cluster_time(parameters.follow_start->start_time)
-                                               : parameters.deleted_through;
+    const std::optional<MonotonicTime> start_time = parameters.follow_history->default_start_time;
+    origin_ = start_time ? FollowOrigin{session_.convert_to_cluster_time(*start_time), Timestamp::max()}
+                         : parameters.origin;
   }
 
-  // The cursors of the batch's events copy the extension, so the first event decides whether it is needed.
-  void extend_cursor(EventBatch& batch) const {
+  // The batch's events share its origin, so the first one decides whether that is needed.
+  void add_origin(EventBatch& batch) {
     const Timestamp first_time = batch.events.empty() ? batch.complete_through : batch.events.front().timestamp;
-    if (first_time < deleted_through_) batch.cursor = encode_cursor(*decode_cursor(batch.cursor), deleted_through_);
+    if (first_time >= origin_.deleted_through) return;
+    origin_.running_time_end =
+        std::min(origin_.running_time_end, specification_.parameters.follow_history->running_time_end);
+    batch.cursor = encode_cursor(*decode_cursor(batch.cursor), origin_);
+    for (Event& event : batch.events) event.follow_origin = origin_;
   }
 
   void set_cursor(std::string cursor) {
@@ -160,7 +164,7 @@ class RangeReader::Implementation {
     can_restart_ = false;
     has_returned_batch_ = true;
     reduce_payloads(*batch, specification_.fields);
-    extend_cursor(*batch);
+    add_origin(*batch);
     if (!specification_.wait) set_cursor(batch->cursor);
     if (batch->verdict) {
       scan_.reset();
@@ -224,7 +228,7 @@ class RangeReader::Implementation {
   std::unique_ptr<SelectingScan> scan_;
   std::unique_ptr<Implementation> loss_reader_;
   std::optional<EventBatch> deferred_batch_;  // Its omissions have been returned.
-  Timestamp deleted_through_;                 // See CursorExtension.
+  FollowOrigin origin_;
   bool can_restart_ = true;
   bool has_returned_batch_ = false;
   bool is_story_replay_ = false;

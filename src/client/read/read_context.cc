@@ -7,23 +7,18 @@
 
 namespace storylog {
 
-Error make_expiry_error(std::string_view story_path, std::string_view cause) {
-  return make_error(ErrorCode::kExpired, "story {} {}; use a later start, or skip_expired to omit that part",
-                    story_path, cause);
-}
-
 ReadContext::ReadContext(Session& session, ReadParameters parameters, Task on_update)
     : session_(session),
       id_(++session.get_read_state().last_id),
       parameters_(std::move(parameters)),
       on_update_(std::move(on_update)),
       tracker_(parameters_.start, parameters_.end, is_follow()),
+      stories_(parameters_, tracker_, std::bind_front(&ReadContext::estimate_start_time, this),
+               std::bind_front(&ReadContext::fail_read, this)),
       usage_{.page_bytes = parameters_.page_bytes},
       allowance_(session.get_runtime(), *session.get_read_state().budget, session.get_read_state().queued_reads, usage_,
                  [this] { schedule_update(); }),
       awaited_time_(parameters_.end),
-      default_start_(parameters_.follow_start ? parameters_.follow_start
-                                              : std::make_shared<DefaultStart>(DefaultStart{parameters_.start_time})),
       deadline_timer_(session.get_runtime().create_timer()) {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
   if (parameters_.wait_deadline > now) {
@@ -87,17 +82,9 @@ void ReadContext::report_lost_range(const std::string& story_path, const TimeRan
   fail_read_at(range.start, add_error_context(make_lost_range_error(range, source), "cannot read " + story_path));
 }
 
-bool ReadContext::is_after_follow_start(Timestamp timestamp) const {
-  return is_follow() && timestamp > session_.convert_to_cluster_time(default_start_->start_time);
-}
-
-void ReadContext::record_opened_story(const StoryDescriptor& story) {
-  if (parameters_.starts_at_retained_times)
-    default_start_->first_creation_times.try_emplace(story.path, story.created_at);
-}
-
-void ReadContext::record_story_start(const std::string& story_path, Timestamp start) {
-  if (parameters_.follow_start) default_start_->first_start_times.try_emplace(story_path, start);
+Timestamp ReadContext::estimate_start_time() const {
+  const auto& history = parameters_.follow_history;
+  return session_.convert_to_cluster_time(history ? history->default_start_time.value_or(parameters_.start_time) : parameters_.start_time);
 }
 
 void ReadContext::discard_story(StoryIndex story) {
@@ -108,74 +95,6 @@ void ReadContext::discard_story(StoryIndex story) {
 void ReadContext::report_id_floor_conflict(StoryIndex story) {
   id_floor_conflicts_.push_back(story);
   schedule_update();
-}
-
-void ReadContext::report_expired_story(const std::string& story_path, Timestamp created_at, std::string_view cause) {
-  tracker_.add_skipped_story(story_path);
-  // The default start omits only the oldest events of a path.
-  const auto is_below = [&](const std::map<std::string, Timestamp>& times, Timestamp limit) {
-    const auto entry = times.find(story_path);
-    return entry != times.end() && entry->second < limit;
-  };
-  const bool has_read_path = is_below(default_start_->first_creation_times, created_at) ||
-                             is_below(default_start_->first_start_times, parameters_.start.timestamp);
-  // A follow lists no stories, so it must not silently miss the events of one that was created while it lagged.
-  const bool is_default_start =
-      parameters_.starts_at_retained_times && !has_read_path && !is_after_follow_start(created_at);
-  if (!parameters_.skips_expired && !is_default_start) fail_read(make_expiry_error(story_path, cause));
-}
-
-void ReadContext::report_expired_range(const StoryDescriptor& story, Timestamp created_at, Timestamp expired_through) {
-  // Such a range has only earlier stories with this path, which were deleted at or before `expired_through`.
-  if (expired_through <= std::min(story.created_at, parameters_.deleted_through))
-    return tracker_.add_skipped_story(story.path);
-  report_expired_story(story.path, created_at, fmt::format("has expired below {}", expired_through));
-}
-
-void ReadContext::report_deleted_story(StoryId story, const std::string& story_path, Timestamp created_at) {
-  const Tombstone* tombstone = find_tombstone(story);
-  if (tombstone != nullptr && tombstone->is_exact && tombstone->timestamp <= parameters_.deleted_through)
-    return tracker_.add_skipped_story(story_path);
-  report_expired_story(story_path, created_at, "was deleted");
-}
-
-void ReadContext::record_tombstone(StoryId story, Tombstone tombstone) {
-  if (tombstone.timestamp < parameters_.end && tombstones_.try_emplace(story, tombstone).second)
-    ended_stories_.push_back(story);
-}
-
-const Tombstone* ReadContext::find_tombstone(StoryId story) const {
-  const auto entry = tombstones_.find(story);
-  return entry == tombstones_.end() ? nullptr : &entry->second;
-}
-
-void ReadContext::set_source_count(size_t source_count, size_t deleted_source_count) {
-  source_count_ = source_count;
-  has_several_sources_ = source_count + deleted_source_count > 1;
-}
-
-void ReadContext::check_remaining_sources() {
-  if (source_count_ == 0 && is_follow() && tracker_.get_frontier().timestamp > last_deletion_time_)
-    fail_read(make_error(ErrorCode::kExpired, "{} was deleted", last_deleted_path_));
-}
-
-bool ReadContext::remove_deleted_source(const StoryDescriptor& story, Timestamp deletion_time) {
-  session_.invalidate_story(story.path, story.id);
-  if (!parameters_.skips_expired) return false;
-  last_deleted_path_ = story.path;
-  last_deletion_time_ = session_.estimate_cluster_time();
-  // A lagging follow may have yet to find the new story of another path.
-  const bool may_find_source = is_follow() && has_several_sources_;
-  if (--source_count_ == 0 && parameters_.end > last_deletion_time_ && !may_find_source) return false;
-  // After a restore, the story may be lost instead of deleted.
-  if (const auto& followed = parameters_.followed_stories;
-      followed && !was_restored() && followed->at(story.path) == story.id)
-    followed->at(story.path) = {};
-  if (deletion_time < parameters_.end) {
-    deleted_sources_.push_back(story);
-    schedule_update();
-  }
-  return true;
 }
 
 Duration ReadContext::get_remaining_wait(Duration acceptance_window) const {

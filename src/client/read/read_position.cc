@@ -5,7 +5,6 @@
 #include "core/hash.h"
 #include "core/serialization.h"
 #include "core/units.h"
-#include "storylog/read.h"
 
 namespace storylog {
 namespace {
@@ -38,9 +37,9 @@ StoryPosition get_story_position(const ReadPosition& position, std::string_view 
   return {story_path < position.story ? position.timestamp + 1ns : position.timestamp, {}};
 }
 
-std::string encode_cursor(const ReadPosition& position, Timestamp deleted_through) {
+std::string encode_cursor(const ReadPosition& position, const FollowOrigin& origin) {
   std::string bytes = serialize_versioned(position);
-  if (deleted_through != Timestamp()) bytes += serialize(CursorExtension{deleted_through});
+  if (origin != FollowOrigin()) bytes += serialize(CursorExtension{origin.deleted_through, origin.running_time_end});
   bytes.append(view_bytes(compute_hash32(bytes)));
   return boost::algorithm::hex_lower(bytes);
 }
@@ -53,17 +52,15 @@ Result<ReadPosition> decode_cursor(std::string_view cursor) {
   return position;
 }
 
-Timestamp decode_deleted_through(std::string_view cursor) {
+FollowOrigin decode_follow_origin(std::string_view cursor) {
   const Result<CursorExtension> extension = decode_cursor_fields<CursorExtension>(cursor);
-  return extension ? extension->deleted_through : Timestamp();
+  return extension ? FollowOrigin{extension->deleted_through, extension->running_time_end} : FollowOrigin();
 }
 
-std::string make_cursor(const Event& event, Timestamp deleted_through) {
+std::string make_cursor(const Event& event) {
   return encode_cursor({event.timestamp, std::string(event.story), std::string(event.operation_id) + '\0'},
-                       deleted_through);
+                       event.follow_origin);
 }
-
-std::string make_cursor(const Event& event) { return make_cursor(event, Timestamp()); }
 
 std::string make_cursor(Timestamp complete_through) { return encode_cursor({.timestamp = complete_through}); }
 

@@ -6,10 +6,9 @@
 
 #include "core/fields.h"
 #include "core/story_position.h"
+#include "storylog/read.h"
 
 namespace storylog {
-
-struct Event;
 
 // A key of the global order. Does not own the bytes.
 struct OrderKey {
@@ -37,21 +36,20 @@ struct ReadPosition {
 struct CursorExtension {
   static constexpr uint8_t kFormatVersion = ReadPosition::kFormatVersion;
 
-  // When a follow with the default start began. It omits the stories that were deleted by then.
+  // Those of a FollowOrigin. Release 0.4.0 has only the first.
   Timestamp deleted_through;
+  Timestamp running_time_end;
 
-  STORYLOG_FIELDS((4, deleted_through))
+  STORYLOG_FIELDS((4, deleted_through), (5, running_time_end))
 };
 
 // Returns the position of the first event of `story_path` that is not before `position`.
 StoryPosition get_story_position(const ReadPosition& position, std::string_view story_path);
 
 // Returns the versioned encoding of `position`, followed by its 32-bit checksum, in hexadecimal.
-std::string encode_cursor(const ReadPosition& position, Timestamp deleted_through = {});
+std::string encode_cursor(const ReadPosition& position, const FollowOrigin& origin = {});
 Result<ReadPosition> decode_cursor(std::string_view cursor);
-// Returns CursorExtension::deleted_through, or the epoch if `cursor` lacks it or is invalid.
-Timestamp decode_deleted_through(std::string_view cursor);
-// Returns a cursor that resumes directly after `event`. `deleted_through` is that of its batch's cursor.
-std::string make_cursor(const Event& event, Timestamp deleted_through);
+// Each time is the epoch if `cursor` lacks it or is invalid.
+FollowOrigin decode_follow_origin(std::string_view cursor);
 
 }  // namespace storylog

@@ -100,10 +100,37 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   };
   const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
     if (!unknown_time) return on_created(unknown_time.error());
-    update_and_wait(path, std::bind_front(mutation, unknown_time->record), {Wait::kUntilCreated, on_created});
+    const RecordMutation<StoryRecord> create = std::bind_front(mutation, unknown_time->record);
+    if (is_registry_path(path) && !context_.node.unknown_ranges.empty())
+      return create_registry_after_recovery(path, create, on_created);
+    update_and_wait(path, create, {Wait::kUntilCreated, on_created});
   };
   if (context_.node.unknown_ranges.empty()) return create_record(StoredRecord<UnknownTimeRecord>{});
   read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, scope_.bind(create_record));
+}
+
+void StoryDriver::create_registry_after_recovery(const std::string& path, const RecordMutation<StoryRecord>& create,
+                                                 const Callback<StoryRecord>& callback) {
+  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& applied) {
+    if (!applied) return callback(applied.error());
+    // A second write would repeat a condition that may have failed.
+    const auto write_count = std::make_shared<int>();
+    const auto mutation = [=](std::optional<StoryRecord>& record, Transaction& transaction) {
+      std::optional<StoryRecord> created = record;
+      if (!create(created, transaction) || ++*write_count > 1) return false;
+      created->story.created_at = std::max(created->story.created_at, applied->record.value_or(RunningTime()).end);
+      transaction.conditions.push_back({kAppliedRunningTimeKey, applied->revision});
+      record = std::move(created);
+      return true;
+    };
+    const auto on_updated = [=](const Result<StoryRecord>& record) {
+      if (record || *write_count <= 1) return callback(record);
+      // The caller is a coordinator's writer of the registry, which repeats its request.
+      callback(make_error(ErrorCode::kUnavailable, "the running time changed during the creation of {:?}", path));
+    };
+    update_and_wait(path, mutation, {Wait::kUntilCreated, on_updated});
+  };
+  read_record<RunningTime>(context_.node.metadata, kAppliedRunningTimeKey, scope_.bind(on_read));
 }
 
 void StoryDriver::create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback) {
@@ -157,7 +184,9 @@ void StoryDriver::change_retention(const std::string& path, const StoryChange& c
       if (!record) return false;
       StoryRecord changed = *record;
       if (!change(changed) || ++*write_count > 1) return false;
-      changed.expired_through = apply_retention(*record, applied->record.value_or(RunningTime()));
+      const RunningTime running_time = applied->record.value_or(RunningTime());
+      changed.cutoff_at_retention_change = changed.expired_through = apply_retention(*record, running_time);
+      changed.retention_changed_at = running_time.end;
       transaction.conditions.push_back({kAppliedRunningTimeKey, applied->revision});
       record = std::move(changed);
       return true;

@@ -31,6 +31,7 @@ StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& re
                      .expired_through = context.confirmer.get_expired_through(record),
                      .mergers = select_mergers(record.story.id, context.cluster.get_announced_mergers())};
   layout.retention = record.retention;
+  layout.running_time_end = context.confirmer.get_running_time().end;
   layout.change_count = record.change_count;
   layout.unknown_ranges = list_unknown_ranges(record);
   layout.cluster_unknown_ranges = context.node.unknown_ranges;

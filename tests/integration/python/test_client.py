@@ -277,14 +277,7 @@ def test_error_of_a_with_block_lists_every_failed_event(client, story):
     assert payloads == [b"raised in the block", b"raised by the writer", b"raised by the client"]
 
 
-CHRONICLE_WINDOW_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/follow-call-blocks-for-window.md"
-)
-
-
-@pytest.mark.parametrize(
-    ("source", "start"), [("lab/runs", "now"), pytest.param("lab", "now-1ns", marks=CHRONICLE_WINDOW_MARK)]
-)
+@pytest.mark.parametrize(("source", "start"), [("lab/runs", "now"), ("lab", "now-1ns")])
 def test_follow_from_now_returns_before_the_acceptance_window_has_passed(cluster, source, start):
     # Closing the client ends the blocked call.
     with ThreadPoolExecutor() as executor, storylog.connect(cluster.endpoint, timeout=60) as client:
@@ -294,7 +287,7 @@ def test_follow_from_now_returns_before_the_acceptance_window_has_passed(cluster
         pending_stream.result().close()
 
 
-@pytest.mark.parametrize(("source", "start"), [("lab/runs", "now"), ("lab/runs", "now-1s"), ("lab", "now")])
+@pytest.mark.parametrize(("source", "start"), [("lab/runs", "now"), ("lab/runs", "now-1s"), ("lab", "now"), ("lab", "now-1ns")])
 def test_an_asyncio_follow_starts_before_the_acceptance_window_has_passed(cluster, source, start):
     async def enter_stream():
         async with storylog.aio.connect(cluster.endpoint, timeout=60) as client:

@@ -62,19 +62,16 @@ def test_event_cursors_keep_the_default_start(client, chronicle_name):
         list(itertools.islice(chronicle.follow(cursor=cursor_before_deletion), 3))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client cannot tell that an expired range was empty")
 def test_follow_resumes_below_events_that_had_expired_before_it_began(client, chronicle_name):
+    client.admin().create_story(f"{chronicle_name}/omitted", retention=1)
     story = append_stories(client, chronicle_name)
     chronicle = client.chronicle(chronicle_name)
-    client.admin().set_retention(story.path, 1)
     wait_until(lambda: not story.replay(wait=60, skip_expired=True).events)
-    cursor = next(chronicle.follow(skip_expired=True)).cursor
+    cursor = pickle.loads(pickle.dumps(next(chronicle.follow(skip_expired=True)))).cursor
     client.story(f"{chronicle_name}/kept").append(3)
-    try:
-        payloads = [event.json() for event in itertools.islice(chronicle.follow(cursor=cursor), 3)]
-    except storylog.ExpiredError:
-        payloads = []
-    assert payloads == [1, 2, 3]
+    with chronicle.follow(cursor=cursor) as stream:
+        assert [event.json() for event in itertools.islice(stream, 3)] == [1, 2, 3]
+        assert stream.skipped_stories == {story.path}
 
 
 def test_follow_lists_a_lost_range_before_any_later_event(start_cluster):

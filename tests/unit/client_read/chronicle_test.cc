@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 
 #include "client/read/read_position.h"
 #include "schema/protocol/story_state_messages.h"
@@ -211,10 +210,27 @@ TEST_F(ResumedFollowTest, FailsIfAStoryWasDeletedAfterTheFollowBegan) {
   EXPECT_EQ(run_follow(cursor)->get_error_code(), ErrorCode::kExpired);
 }
 
-TEST_F(ResumedFollowTest, KnownIssueMakeCursorLacksTheDefaultStart) {
+TEST_F(ResumedFollowTest, CursorOfAnEventKeepsTheDefaultStart) {
+  model.delete_story("c/old");
+  std::vector<ModelEvent> expected_events = run_follow()->final_events;
+  expected_events.erase(expected_events.begin());
+  RangeReader reader(session, sources, FollowOptions{.page_bytes = 1});
+  std::optional<Result<EventBatch>> batch;
+  while (!batch || batch.value()->events.empty()) {
+    batch.reset();
+    reader.read_batch([&](Result<EventBatch> result) { batch = std::move(result); });
+    ASSERT_TRUE(simulator.run_until([&] { return batch.has_value(); }));
+    ASSERT_TRUE(batch.value());
+  }
+  const auto follow = run_follow(make_cursor(batch.value()->events.front()));
+  EXPECT_EQ(follow->get_error_code(), std::nullopt);
+  EXPECT_EQ(follow->final_events, expected_events);
+}
+
+TEST_F(ResumedFollowTest, CursorOfATimeIsAnExplicitStart) {
   model.delete_story("c/old");
   const auto follow = run_follow(make_cursor(run_follow()->marks.at(1).complete_through));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(follow->get_error_code(), std::nullopt), "get_error_code");
+  EXPECT_EQ(follow->get_error_code(), ErrorCode::kExpired);
 }
 
 TEST_F(ChronicleTest, FollowReturnsTheEventsBelowALostRangeOfTheRegistry) {

@@ -1,8 +1,7 @@
 // A client whose cached layout has a removed shard continues while the coordinators are unreachable.
-#include <gtest/gtest-spi.h>
-
 #include "client/claims/claim_call.h"
 #include "client/read/range_reader.h"
+#include "keeper/peer_lookup.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/protocol/read_messages.h"
 #include "unit/tiers/tier_cluster.h"
@@ -115,12 +114,55 @@ TEST_F(CoordinatorOutageTest, SuccessorsRoutesNeedNoMetadataStore) {
   expect_appends();
 }
 
-TEST_F(CoordinatorOutageTest, KnownIssueAppendsReplaceARemovedShardWithoutTheMetadataStore) {
+TEST_F(CoordinatorOutageTest, AppendsReplaceARemovedShardWithoutTheMetadataStore) {
   ASSERT_NO_FATAL_FAILURE(remove_first_shard());
   start_outage();
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
-  const bool is_stored = static_cast<bool>(append_event());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_stored), "is_stored");
+  ASSERT_NO_FATAL_FAILURE(expect_appends());
+  EXPECT_EQ(count_events(kStoryPath, Now{}), kAppendCount + 1);
+}
+
+TEST_F(CoordinatorOutageTest, KeeperFindsEveryRouteWithoutTheMetadataStore) {
+  ASSERT_NO_FATAL_FAILURE(split_story(1h));
+  const auto listing =
+      wait_for_result<ListMergersReply>([&](auto callback) { session_->list_mergers(10s, callback); });
+  ASSERT_EQ(listing->partitions.size(), scenario_.keeper_count);
+  start_outage();
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  const Address keeper = client_->find_route(layout_.shards.at(0).partition)->keepers.at(0).address;
+  for (const PartitionId partition : listing->partitions) {
+    const auto route = wait_for_result<PartitionRoute>([&](auto callback) {
+      client_->get_rpc_client().call(keeper, GetRouteRequest{.partition = partition, .allows_lookup = true}, 1s, callback);
+    });
+    ASSERT_TRUE(route) << route.error().message;
+    EXPECT_EQ(route->partition, partition);
+  }
+}
+
+TEST_F(CoordinatorOutageTest, KeepersDoNotListTheShardsOfAnotherPath) {
+  ASSERT_NO_FATAL_FAILURE(split_story(1h));
+  const Address keeper = client_->find_route(layout_.shards.at(0).partition)->keepers.at(0).address;
+  start_outage();
+  simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
+  for (const std::string path : {kStoryPath, "other/story"}) {
+    const auto reply = wait_for_result<GetShardsReply>([&](auto callback) {
+      client_->get_rpc_client().call(keeper, GetShardsRequest{path, layout_.story.id}, 5s, callback);
+    });
+    EXPECT_EQ(reply.has_value(), path == kStoryPath);
+  }
+}
+
+TEST(PeerLookupTest, SelectsShardsThatCoverEveryHashOnce) {
+  const auto make_shard = [](uint64_t id, HashRange range, bool routes_by_writer = true) {
+    return ShardDescriptor{ShardId{id}, PartitionId{1}, range, routes_by_writer};
+  };
+  const ShardDescriptor low = make_shard(1, {0, 99});
+  const ShardDescriptor high = make_shard(2, {100, UINT32_MAX});
+  const ShardDescriptor successor = make_shard(3, {0, 49});
+  EXPECT_EQ(keeper::select_covering_shards({high, successor, low, high}), (std::vector{low, high}));
+  EXPECT_EQ(keeper::select_covering_shards({successor, high}), std::nullopt);
+  EXPECT_EQ(keeper::select_covering_shards({make_shard(4, {0, 99}, false), high}), std::nullopt);
+  EXPECT_EQ(keeper::select_covering_shards({}), std::nullopt);
 }
 
 TEST_F(CoordinatorOutageTest, ShardsOfARecreatedStoryAreNotAdopted) {

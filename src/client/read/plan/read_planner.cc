@@ -120,8 +120,8 @@ void ReadPlanner::start_planning() {
     Result<ReadPosition> position = decode_cursor(*specification_.cursor);
     if (!position) return finish_planning(position.error());
     plan_.parameters.start = std::move(*position);
-    if (!plan_.parameters.follow_start)
-      plan_.parameters.deleted_through = decode_deleted_through(*specification_.cursor);
+    if (!plan_.parameters.follow_history->default_start_time)
+      plan_.parameters.origin = decode_follow_origin(*specification_.cursor);
   }
   if (specification_.wait) {
     plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
@@ -149,21 +149,15 @@ void ReadPlanner::resolve_path(const std::string& path) {
 }
 
 void ReadPlanner::check_deleted_source(const std::string& path, Result<StoryLayout> layout) {
-  const auto& followed = plan_.parameters.followed_stories;
-  if (layout || !specification_.is_after_restore || !followed || !followed->contains(path))
-    return handle_layout(path, std::move(layout));
-  const bool was_skipped = !followed->at(path);
-  if (was_skipped && layout.error().code == ErrorCode::kNotFound) {
-    // The follow can watch the path only if its chronicle exists.
-    return session_.resolve_story(
-        {.path = get_source_path(std::string(get_chronicle_name(path)))}, plan_.parameters.timeout,
-        scope_.bind([this, path](const Result<StoryLayout>& registry) {
-          handle_layout(path, registry ? make_error(ErrorCode::kExpired, "{} was deleted", path) : registry.error());
-        }));
-  }
+  if (layout || !specification_.is_after_restore) return handle_layout(path, std::move(layout));
+  const std::map<std::string, StoryId>& followed = plan_.parameters.follow_history->named_stories;
+  if (!followed.contains(path)) return handle_layout(path, std::move(layout));
+  const bool was_skipped = !followed.at(path);
+  if (was_skipped && layout.error().code == ErrorCode::kNotFound)
+    return handle_layout(path, make_error(ErrorCode::kExpired, "{} was deleted", path));
   if (was_skipped || layout.error().code != ErrorCode::kExpired) return handle_layout(path, std::move(layout));
   // The id of a deleted story stays known, so only a lost one is kNotFound.
-  session_.call_coordinator(GetStoryRequest{followed->at(path)}, plan_.parameters.timeout,
+  session_.call_coordinator(GetStoryRequest{followed.at(path)}, plan_.parameters.timeout,
                             scope_.bind([this, path, error = layout.error()](const Result<GetStoryReply>& reply) {
                               handle_layout(path, reply ? error : reply.error());
                             }));
@@ -211,6 +205,8 @@ void ReadPlanner::handle_layout(const std::string& path, Result<StoryLayout> lay
 
 void ReadPlanner::plan_empty_read() {
   const std::string& path = plan_.deleted_paths.front();
+  if (specification_.is_after_restore)  // The read is a follow, and the chronicle may be lost.
+    return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", path));
   // The reply has the cluster time.
   const ResolveStoryRequest request{.path = get_source_path(std::string(get_chronicle_name(path)))};
   session_.fetch_story_layout(
@@ -315,7 +311,10 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
       specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(end), end);
   plan_.parameters.starts_at_retained_times = !specification_.start && start < end;
   if (plan_.parameters.starts_at_retained_times && !specification_.wait)
-    plan_.parameters.follow_start = std::make_shared<DefaultStart>(DefaultStart{plan_.parameters.start_time});
+    {
+ FollowHistory& history = *plan_.parameters.follow_history;
+ history = {.default_start_time = plan_.parameters.start_time, .named_stories = std::move(history.named_stories)};
+}
   // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
   plan_.parameters.ends_at_now = is_relative(specification_.end) && end == now;
   if (plan_.parameters.ends_at_now) end = std::max(start, end);

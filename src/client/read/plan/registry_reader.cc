@@ -2,47 +2,82 @@
 
 #include <algorithm>
 #include <limits>
-#include <set>
 
 #include "client/read/plan/layout_refresh.h"
 #include "client/read/scan/event_interleaving.h"
 #include "core/coverage.h"
-#include "core/names.h"
+#include "core/logging.h"
+#include "schema/protocol/membership_messages.h"
 
 namespace storylog {
 namespace {
 
-// Returns whether each registered story whose path has no record was retired, or lost in a recovery, by `start`.
-bool have_unrecorded_stories_ended(const ListStoryRecordsReply& reply, Timestamp start) {
-  const auto has_retired_by_start = [start](const StoryRecord& record) {
-    return is_registry_path(record.story.path) && record.deleted_at <= start;  // See get_retired_through.
-  };
-  return std::ranges::any_of(reply.records, has_retired_by_start) &&
-         std::ranges::all_of(reply.unknown_ranges, [start](const TimeRange& range) { return range.end <= start; });
-}
+// The confirmed time advances about once a second.
+constexpr Duration kAbsencePollInterval = 250ms;
 
 }  // namespace
 
-RegistryReader::RegistryReader(ReadContext& context, StoryLayout registry_layout,
-                               std::function<void(StoryLayout)> on_story, StoryFilter filter)
-    : context_(context),
-      registry_layout_(std::move(registry_layout)),
-      on_story_(std::move(on_story)),
-      filter_(std::move(filter)),
-      cache_(context.get_session().get_read_state().chronicles.get_chronicle(registry_layout_.story.id)) {
+RegistryReader::RegistryReader(ReadContext& context, MemberTable& members, StoryLayout registry_layout,
+                               StoryHandler on_story)
+    : context_(context), members_(members), on_story_(std::move(on_story)) {
+  start_reading(std::move(registry_layout));
+}
+
+RegistryReader::RegistryReader(ReadContext& context, MemberTable& members, const std::string& registry_path,
+                               StoryHandler on_story)
+    : context_(context), members_(members), on_story_(std::move(on_story)) {
+  unresolved_registry_.emplace(context.get_tracker(), registry_path, /*is_registry=*/true, StoryPosition{},
+                               context.get_parameters().end);
+  resolve_registry();
+}
+
+RegistryReader::~RegistryReader() {
+  if (cache_) context_.get_session().get_read_state().chronicles.update_size(registry_layout_.story.id);
+}
+
+void RegistryReader::resolve_registry() {
+  const auto on_layout = [this](Result<StoryLayout> layout) {
+    if (!layout && layout.error().code == ErrorCode::kNotFound && context_.is_follow()) return confirm_absence();
+    if (!layout) return context_.fail_read(layout.error());
+    start_reading(std::move(*layout));
+    context_.schedule_update();
+  };
+  context_.get_session().resolve_story({.path = unresolved_registry_.value().get_story_path()},
+                                       context_.get_parameters().timeout, scope_.bind(on_layout));
+}
+
+// A restore has lost the chronicle.
+void RegistryReader::confirm_absence() {
+  const auto on_reply = [this](const Result<ConfirmAbsenceReply>& reply) {
+    if (!reply) return context_.fail_read(reply.error());
+    VerdictTracker::Source& source = unresolved_registry_.value();
+    const bool is_absent = reply->empty_through.has_value();
+    if (reply->empty_through > source.get_floor()) {
+      source.set_floor(reply->empty_through.value());
+      context_.schedule_update();
+    }
+    context_.get_session().schedule_task(
+        kAbsencePollInterval, scope_.bind([this, is_absent] { is_absent ? confirm_absence() : resolve_registry(); }));
+  };
+  context_.get_session().call_coordinator(ConfirmAbsenceRequest{unresolved_registry_.value().get_story_path()},
+                                          context_.get_parameters().timeout, scope_.bind(on_reply));
+}
+
+void RegistryReader::start_reading(StoryLayout registry_layout) {
+  STORYLOG_CHECK(!registry_, "{} is resolved twice", registry_layout.story.path);
+  registry_layout_ = std::move(registry_layout);
+  cache_ = context_.get_session().get_read_state().chronicles.get_chronicle(registry_layout_.story.id);
+  members_.take_path_change();
   rewind_registry();
+  unresolved_registry_.reset();
 }
 
 void RegistryReader::rewind_registry() {
   uncached_entries_.clear();
   for (const CachedChronicle::Entry& entry : cache_->entries) {
-    if (entry.timestamp < context_.get_parameters().end) apply_entry(entry);
+    if (entry.timestamp < context_.get_parameters().end) members_.apply_entry(entry.timestamp, entry.content);
   }
   open_registry(cache_->final_through);
-}
-
-RegistryReader::~RegistryReader() {
-  context_.get_session().get_read_state().chronicles.update_size(registry_layout_.story.id);
 }
 
 void RegistryReader::open_registry(Timestamp start) {
@@ -60,15 +95,7 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
         context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
     }
     apply_entries();
-    if (have_unrecorded_stories_ended(*reply, context_.get_parameters().start.timestamp)) {
-      // The replaced range may have the tombstones of the stories without a record.
-      std::set<std::string_view> paths;
-      for (const StoryRecord& record : reply->records) paths.insert(record.story.path);
-      std::erase_if(pending_stories_,
-                    [&](const auto& entry) { return !paths.contains(entry.second.get_story_path()); });
-    }
-    for (const StoryRecord& record : reply->records)
-      is_registry_path(record.story.path) ? report_retired_stories(record) : apply_record(record, lost_through);
+    members_.apply_records(*reply, frontier, lost_through);
     has_skipped_entries_ = true;
     open_registry(lost_through);
     context_.schedule_update();
@@ -77,59 +104,21 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
                                           context_.get_parameters().timeout, scope_.bind(on_reply));
 }
 
-// Their records are gone, and the replaced range may have had their entries.
-void RegistryReader::report_retired_stories(const StoryRecord& registry) {
-  const ReadParameters& parameters = context_.get_parameters();
-  const Timestamp retired_through = registry.deleted_at;  // See get_retired_through.
-  const Timestamp frontier = registry_->get_frontier().timestamp;
-  if (std::max(parameters.start.timestamp, frontier) >= std::min(retired_through, parameters.end) || filter_) return;
-  if (retired_through <= parameters.deleted_through)
-    return context_.get_tracker().add_skipped_story(registry.story.path);
-  context_.report_expired_story(registry.story.path, frontier,
-                                fmt::format("may have had stories that were deleted until {}", retired_through));
-}
-
-void RegistryReader::apply_record(const StoryRecord& record, Timestamp lost_through) {
-  const ReadParameters& parameters = context_.get_parameters();
-  const Timestamp start = parameters.start.timestamp;
-  const StoryDescriptor& story = record.story;
-  // The replaced range may have the tombstone of a story that the read has opened.
-  const Tombstone min_tombstone{registry_->get_frontier().timestamp, /*is_exact=*/false};
-  if (record.state == StoryState::kDeleted) context_.record_tombstone(story.id, {record.deleted_at});
-  if (record.state == StoryState::kDeleting) context_.record_tombstone(story.id, min_tombstone);
-  if (const auto last = last_stories_.find(story.path);
-      last != last_stories_.end() && last->second.id != story.id && last->second.created_at < record.expired_through)
-    context_.record_tombstone(last->second.id, min_tombstone);
-  const Timestamp max_creation_time = record.state == StoryState::kCreating ? Timestamp::max() : story.created_at;
-  if (filter_ && !filter_(story.path, story.id, max_creation_time)) return;
-  // Earlier stories with this path have no record. They were deleted at or before its expired_through.
-  if (start < record.expired_through && start < parameters.end)
-    context_.report_expired_range(story, story.created_at, record.expired_through);
-  const bool is_irrelevant = record.state == StoryState::kDeleted && record.deleted_at <= start;
-  if (is_irrelevant || record.expired_through != Timestamp()) {
-    std::erase_if(pending_stories_, [&](const auto& entry) {
-      return entry.second.get_story_path() == story.path && (is_irrelevant || entry.first != story.id);
-    });
-  }
-  if (is_irrelevant || known_stories_.contains(story.id)) return;
-  if (record.state == StoryState::kCreating) {
-    unregistered_stories_.insert(story.id);
-    add_pending_story(story.id, story.path, registry_->get_frontier().timestamp);
-  } else if (story.created_at < lost_through) {
-    add_pending_story(story.id, story.path, story.created_at);
-  }
-}
-
 void RegistryReader::advance_registry() {
+  if (!registry_) return;
+  if (members_.take_path_change()) rewind_registry();
   apply_entries();
-  const ReadParameters& parameters = context_.get_parameters();
-  const Timestamp frontier = registry_->get_frontier().timestamp;
-  if (frontier > parameters.deleted_through) {
-    awaits_tombstones_ = false;
-    for (const StoryId story : std::exchange(deferred_stories_, {})) unrequested_stories_.push_back(story);
+  members_.advance_frontier(registry_->get_frontier().timestamp);
+  // The stories' page requests must not take all slots, since the read needs every layout for its first event.
+  while (request_count_ < context_.get_usage().max_request_count) {
+    const std::optional<StoryId> story = members_.start_lookup();
+    if (!story) break;
+    request_layout(*story);
   }
-  // Until then, a later entry may show that a story was deleted before the range.
-  if (frontier > parameters.start.timestamp) request_layouts();
+}
+
+void RegistryReader::request_pages() {
+  if (registry_) registry_->request_pages();
 }
 
 void RegistryReader::apply_entries() {
@@ -143,22 +132,10 @@ void RegistryReader::apply_entries() {
       return context_.fail_read(make_error(ErrorCode::kDataLoss, "registry {} has an unreadable entry at {}: {}",
                                            event.story, event.timestamp, entry.error().message));
     }
-    apply_entry(uncached_entries_.emplace_back(CachedChronicle::Entry{event.timestamp, std::move(*entry)}));
+    members_.apply_entry(event.timestamp, *entry);
+    uncached_entries_.push_back({event.timestamp, std::move(*entry)});
   }
   cache_final_entries();
-}
-
-void RegistryReader::apply_entry(const CachedChronicle::Entry& entry) {
-  if (entry.content.is_deletion) context_.record_tombstone(entry.content.story, {entry.timestamp});
-  if (filter_ && !filter_(entry.content.path, entry.content.story, entry.timestamp)) return;
-  if (!entry.content.is_deletion) {
-    add_pending_story(entry.content.story, entry.content.path, entry.timestamp);
-  } else if (entry.timestamp <= context_.get_parameters().start.timestamp) {
-    pending_stories_.erase(entry.content.story);
-  } else if (pending_stories_.contains(entry.content.story) && !context_.is_after_follow_start(entry.timestamp)) {
-    deleted_stories_.insert(entry.content.story);
-    if (deferred_stories_.erase(entry.content.story) > 0) unrequested_stories_.push_back(entry.content.story);
-  }
 }
 
 void RegistryReader::cache_final_entries() {
@@ -173,36 +150,18 @@ void RegistryReader::cache_final_entries() {
   cache_->final_through = std::max(cache_->final_through, final_through);
 }
 
-void RegistryReader::add_pending_story(StoryId story, const std::string& path, Timestamp created_at) {
-  if (!known_stories_.insert(story).second) return;
-  last_stories_[path] = {story, created_at};
-  pending_stories_
-      .try_emplace(story, context_.get_tracker(), path, true, StoryPosition{}, context_.get_parameters().end)
-      .first->second.set_floor(created_at);
-  unrequested_stories_.push_back(story);
-}
-
-void RegistryReader::request_layouts() {
-  // The stories' page requests must not take all slots, since the read needs every layout for its first event.
-  const ReadUsage& usage = context_.get_usage();
-  for (; !unrequested_stories_.empty() && requested_stories_.size() < usage.max_request_count;
-       unrequested_stories_.pop_front()) {
-    if (pending_stories_.contains(unrequested_stories_.front())) request_layout(unrequested_stories_.front());
-  }
-}
-
 void RegistryReader::request_layout(StoryId story) {
   const ReadParameters& parameters = context_.get_parameters();
   const auto cached = cache_->members.find(story);
   const bool is_cached = cached != cache_->members.end();
-  if (is_cached && uses_old_layouts_) context_.mark_story_unconfirmed(story);
+  if (is_cached && uses_old_layouts_) context_.get_stories().mark_unconfirmed(story);
   // A deletion is final, so a late coordinator is not awaited for it.
   const bool keeps_deletion = is_cached && !cached->second.layout && is_coordinator_suspect(context_.get_session());
   if (keeps_deletion || (is_cached && (uses_old_layouts_ || cached->second.request_time >= parameters.start_time)))
     return handle_layout(story, GetStoryReply{.layout = cached->second.layout});
 
   Session& session = context_.get_session();
-  requested_stories_.insert(story);
+  ++request_count_;
   ++context_.get_usage().request_count;
   const auto on_reply = scope_.bind(
       std::bind_front(&RegistryReader::handle_reply, this, story, session.get_runtime().get_monotonic_time()));
@@ -212,13 +171,13 @@ void RegistryReader::request_layout(StoryId story) {
 }
 
 void RegistryReader::handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply) {
-  if (requested_stories_.erase(story) == 0) return;
+  --request_count_;
   --context_.get_usage().request_count;
   const auto cached = cache_->members.find(story);
   if (is_unanswered(reply) && cached != cache_->members.end()) {
     STORYLOG_COVER("read.old_member_layout_used");
     uses_old_layouts_ = true;
-    context_.mark_story_unconfirmed(story);
+    context_.get_stories().mark_unconfirmed(story);
     reply = GetStoryReply{.layout = cached->second.layout};
   } else if (reply && (cached == cache_->members.end() || cached->second.request_time < request_time)) {
     cache_->members[story] = {reply->layout, request_time};
@@ -232,38 +191,21 @@ void RegistryReader::handle_layout(StoryId story, Result<GetStoryReply> reply) {
   if (!reply && reply.error().code != ErrorCode::kNotFound) return context_.fail_read(reply.error());
   context_.schedule_update();
   if (!reply) return handle_lost_story(story, false);
-  // The time of the tombstone decides whether a resumed follow skips a deleted story.
-  const bool may_be_deleted = !reply->layout || context_.is_story_unconfirmed(story);
-  if (awaits_tombstones_ && may_be_deleted && !deleted_stories_.contains(story)) {
-    deferred_stories_.insert(story);
-    return;
-  }
-  const auto pending = pending_stories_.extract(story);
-  if (!pending) return;
-  if (deleted_stories_.erase(story) > 0) reply->layout.reset();
-  if (reply->layout) {
-    // The coordinator may not have recorded the registration yet.
-    if (!unregistered_stories_.contains(story)) reply->layout->story.created_at = pending.mapped().get_floor();
-    context_.record_opened_story(reply->layout->story);
-    return on_story_(std::move(*reply->layout));
-  }
-  const ReadParameters& parameters = context_.get_parameters();
-  // "now" does not cover the stamps of a story that is being deleted, so even an empty range may omit them.
-  if (parameters.start.timestamp < parameters.end || parameters.ends_at_now)
-    context_.report_deleted_story(story, pending.mapped().get_story_path(), pending.mapped().get_floor());
+  if (std::optional<StoryLayout> layout = members_.finish_lookup(story, std::move(reply->layout)))
+    on_story_(std::move(*layout));
 }
 
 // A recovery has lost the story, which therefore ended with the unknown range in which it was created.
 void RegistryReader::handle_lost_story(StoryId story, bool is_layout_fresh) {
-  const auto pending = pending_stories_.find(story);
-  if (pending == pending_stories_.end()) return;
-  TimeRange lifetime{pending->second.get_floor(), Timestamp::max()};
+  const VerdictTracker::Source* const pending = members_.find_pending_story(story);
+  if (pending == nullptr) return;
+  TimeRange lifetime{pending->get_floor(), Timestamp::max()};
   for (const TimeRange& range : registry_layout_.cluster_unknown_ranges) {
     if (range.end > lifetime.start) lifetime.end = std::min(lifetime.end, range.end);
   }
   if (lifetime.end != Timestamp::max() || is_layout_fresh) {
-    context_.report_lost_range(pending->second.get_story_path(), lifetime);
-    pending_stories_.erase(pending);
+    context_.report_lost_range(pending->get_story_path(), lifetime);
+    members_.remove_lost_story(story);
     return context_.schedule_update();
   }
   // The registry's layout may predate the recovery.

@@ -2,8 +2,6 @@
 
 #include <deque>
 #include <functional>
-#include <map>
-#include <set>
 #include <string>
 
 #include "client/read/plan/chronicle_cache.h"
@@ -11,66 +9,52 @@
 
 namespace storylog {
 
-// Finds the stories of a chronicle that may have events in the read's range, by reading its registry story.
-// No event of a story precedes its registration, so the list is final as far as the registry is. Each story
-// holds back the read at its creation time until it is passed to `on_story` or skipped.
+// Does the I/O for a MemberTable: it reads the chronicle's registry story, and looks up its members.
+// No event of a story precedes its registration, so the table is final as far as the registry is.
 // A coordinator's story records replace a range of the registry that is lost, or that the mergers cannot serve.
 // The session caches the final entries and the layouts, so a later read of a recent range needs only the keepers.
 class RegistryReader {
  public:
-  // Takes a story's path, its id, and a time at or after its creation.
-  using StoryFilter = std::function<bool(const std::string&, StoryId, Timestamp)>;
+  using StoryHandler = std::function<void(StoryLayout)>;
 
-  // An empty `filter` accepts every story.
-  RegistryReader(ReadContext& context, StoryLayout registry_layout, std::function<void(StoryLayout)> on_story,
-                 StoryFilter filter = {});
+  RegistryReader(ReadContext& context, MemberTable& members, StoryLayout registry_layout, StoryHandler on_story);
+  // Holds the read back until it has resolved the registry. While a follow's chronicle does not exist, the read advances
+  // as far as a coordinator confirms that.
+  RegistryReader(ReadContext& context, MemberTable& members, const std::string& registry_path, StoryHandler on_story);
   RegistryReader(const RegistryReader&) = delete;
   RegistryReader& operator=(const RegistryReader&) = delete;
   ~RegistryReader();
 
-  // Applies all entries again, without repeating a story. Call it when the filter accepts more stories.
-  void rewind_registry();
   // Consumes the fetched registry entries and requests their stories' layouts.
   void advance_registry();
   // Must follow advance_registry.
-  void request_pages() { registry_->request_pages(); }
+  void request_pages();
 
  private:
-  struct Creation {
-    StoryId id;
-    Timestamp created_at;
-  };
-
+  void resolve_registry();
+  void confirm_absence();
+  void start_reading(StoryLayout registry_layout);
+  // Applies all entries again.
+  void rewind_registry();
   void open_registry(Timestamp start);
   void replace_lost_range(Timestamp lost_through);
-  void report_retired_stories(const StoryRecord& registry);
-  void apply_record(const StoryRecord& record, Timestamp lost_through);
-  void add_pending_story(StoryId story, const std::string& path, Timestamp created_at);
   void apply_entries();
-  void apply_entry(const CachedChronicle::Entry& entry);
   void cache_final_entries();
-  void request_layouts();
   void request_layout(StoryId story);
   void handle_reply(StoryId story, MonotonicTime request_time, Result<GetStoryReply> reply);
   void handle_layout(StoryId story, Result<GetStoryReply> reply);
   void handle_lost_story(StoryId story, bool is_layout_fresh);
 
   ReadContext& context_;
-  StoryLayout registry_layout_;
+  MemberTable& members_;
+  const StoryHandler on_story_;
+  // Exactly one of these two exists. The first one's floor is a time below which the registry has no entry.
+  std::optional<VerdictTracker::Source> unresolved_registry_;
   std::unique_ptr<StoryReader> registry_;
-  std::set<StoryId> known_stories_;
-  std::map<std::string, Creation> last_stories_;  // The last known one of each path.
-  std::set<StoryId> unregistered_stories_;        // Their floors are only lower bounds of their creation times.
-  std::set<StoryId> deleted_stories_;  // Pending stories with a tombstone, which overrides an outdated layout.
-  std::function<void(StoryLayout)> on_story_;
-  StoryFilter filter_;
-  std::map<StoryId, VerdictTracker::Source> pending_stories_;  // The floor of each is its creation time.
-  std::deque<StoryId> unrequested_stories_;
-  std::set<StoryId> requested_stories_;
-  std::set<StoryId> deferred_stories_;  // Requested again at their tombstones, or once `awaits_tombstones_` is false.
+  StoryLayout registry_layout_;
   std::shared_ptr<CachedChronicle> cache_;
   std::deque<CachedChronicle::Entry> uncached_entries_;
-  bool awaits_tombstones_ = true;     // Entries through ReadParameters::deleted_through are yet to be applied.
+  size_t request_count_ = 0;          // Of unanswered lookups.
   bool has_skipped_entries_ = false;  // Records have replaced them.
   bool uses_old_layouts_ = false;     // No coordinator has answered.
   CallbackScope scope_;

@@ -3,18 +3,13 @@
 #include <algorithm>
 
 #include "client/read/scan/event_interleaving.h"
-#include "core/names.h"
 
 namespace storylog {
 
 RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
     : context_(session, std::move(plan.parameters), std::move(on_update)) {
-  context_.set_source_count(plan.stories.size() + plan.registries.size(), plan.deleted_paths.size());
-  for (const std::string& path : plan.deleted_paths) {
-    context_.get_tracker().add_skipped_story(path);
-    watch_path({.path = path});
-    if (const auto& followed = context_.get_parameters().followed_stories) (*followed)[path] = {};
-  }
+  StorySet& stories = context_.get_stories();
+  for (const std::string& path : plan.deleted_paths) stories.skip_deleted_path(path);
   for (const auto* layouts : {&plan.stories, &plan.registries}) {
     for (const StoryLayout& layout : *layouts) {
       for (const TimeRange& range : layout.unknown_ranges)
@@ -23,39 +18,23 @@ RangeScan::RangeScan(Session& session, ReadPlan plan, Task on_update)
   }
   for (StoryLayout& layout : plan.stories) add_story(std::move(layout), StoryRole::kNamed);
   for (StoryLayout& layout : plan.registries) {
-    registries_.push_back(std::make_unique<RegistryReader>(context_, std::move(layout), [this](StoryLayout member) {
-      add_story(std::move(member), StoryRole::kChronicleMember);
-    }));
+    MemberTable& members = stories.add_chronicle(layout);
+    const auto on_story = [this](StoryLayout member) { add_story(std::move(member), StoryRole::kChronicleMember); };
+    registries_.push_back(std::make_unique<RegistryReader>(context_, members, std::move(layout), on_story));
   }
 }
 
-void RangeScan::watch_path(const StoryDescriptor& deleted_story) {
-  const std::string registry_path = std::string(get_chronicle_name(deleted_story.path)) + '/';
-  const auto on_story = [this](StoryLayout layout) {
-    context_.add_recreated_source();
-    add_story(std::move(layout), StoryRole::kRecreated);
-  };
-  watchers_.try_emplace(registry_path, context_, registry_path, on_story).first->second.watch_path(deleted_story);
-}
-
 void RangeScan::add_story(StoryLayout layout, StoryRole role) {
-  StoryPosition start = get_story_position(context_.get_parameters().start, layout.story.path);
-  // The registry lists an earlier story with the same path separately.
   if (role != StoryRole::kNamed) {
-    start = std::max(start, {layout.story.created_at, {}});
     const Timestamp retained_from = std::max(layout.story.created_at, layout.expired_through);
     for (const TimeRange& range : layout.unknown_ranges)
       context_.report_lost_range(layout.story.path, {std::max(range.start, retained_from), range.end});
   }
-  if (start.timestamp < layout.expired_through) {
-    context_.report_expired_range(layout.story, role == StoryRole::kNamed ? Timestamp() : layout.story.created_at,
-                                  layout.expired_through);
-  }
-  start = std::max(start, {layout.expired_through, {}});
-  context_.record_story_start(layout.story.path, start.timestamp);
-  if (const auto& followed = context_.get_parameters().followed_stories;
-      followed && role != StoryRole::kChronicleMember)
-    (*followed)[layout.story.path] = layout.story.id;
+  const ReadParameters& parameters = context_.get_parameters();
+  if (parameters.open_start_observer &&
+      parameters.start.timestamp > context_.get_session().estimate_cluster_time() - layout.story.acceptance_window)
+    parameters.open_start_observer();
+  const StoryPosition start = context_.get_stories().open_story(layout, role);
   const StoryId story = layout.story.id;
   story_indexes_[story] = ++story_count_;
   stories_.try_emplace(story_count_, context_, std::move(layout), role, story_count_, start);
@@ -63,13 +42,42 @@ void RangeScan::add_story(StoryLayout layout, StoryRole role) {
 }
 
 void RangeScan::apply_tombstone(StoryId story) {
-  const Tombstone* tombstone = context_.find_tombstone(story);
+  const Tombstone* tombstone = context_.get_stories().find_tombstone(story);
   const auto index = story_indexes_.find(story);
   if (tombstone != nullptr && index != story_indexes_.end()) stories_.at(index->second).set_tombstone(*tombstone);
 }
 
 void RangeScan::remove_story(StoryIndex index) {
-  if (const auto story = stories_.extract(index)) story_indexes_.erase(story.mapped().get_story_id());
+  const auto story = stories_.extract(index);
+  if (!story) return;
+  story_indexes_.erase(story.mapped().get_story_id());
+  context_.get_stories().close_story(story.mapped().get_story_id());
+}
+
+void RangeScan::advance_registries() {
+  for (const auto& [path, members] : context_.get_stories().take_watched_registries()) {
+    const auto on_story = [this](StoryLayout layout) { add_story(std::move(layout), StoryRole::kRecreated); };
+    registries_.push_back(std::make_unique<RegistryReader>(context_, *members, path, on_story));
+  }
+  for (const auto& registry : registries_) {
+    if (!context_.get_error()) registry->advance_registry();
+  }
+}
+
+void RangeScan::start_expiry_checks() {
+  constexpr size_t kMaxCheckCount = 16;
+  while (expiry_checks_.size() < kMaxCheckCount) {
+    std::optional<ExpiredRange> range = context_.get_stories().start_expiry_check();
+    if (!range) return;
+    const StoryId story = range->layout.story.id;
+    const auto on_checked = [this, story](const Result<bool>& may_have_missed_event) {
+      if (!may_have_missed_event) return context_.fail_read(may_have_missed_event.error());
+      context_.get_stories().finish_expiry_check(story, *may_have_missed_event);
+      context_.schedule_update();
+      expiry_checks_.erase(story);
+    };
+    expiry_checks_.try_emplace(story, context_.get_session(), context_.get_parameters(), std::move(*range), on_checked);
+  }
 }
 
 std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
@@ -79,23 +87,17 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   for (const StoryIndex index : context_.take_id_floor_conflicts()) {
     if (const auto story = stories_.find(index); story != stories_.end()) story->second.resolve_id_floor_conflict();
   }
-  for (const auto& registry : registries_) {
-    if (!error) registry->advance_registry();
-  }
-  for (const StoryDescriptor& story : context_.take_deleted_sources()) watch_path(story);
-  for (auto& [path, watcher] : watchers_) {
-    if (!error) watcher.advance_registry();
-  }
-  for (const StoryId story : context_.take_ended_stories()) apply_tombstone(story);
+  advance_registries();
+  for (const StoryId story : context_.get_stories().take_ended_stories()) apply_tombstone(story);
   if (!error) context_.check_deferred_error();
-  if (!error) context_.check_remaining_sources();
+  if (!error) context_.get_stories().check_remaining_sources();
   if (error) return takes_batch ? std::optional<Result<EventBatch>>(*error) : std::nullopt;
 
   std::optional<Result<EventBatch>> batch = takes_batch ? take_batch() : std::nullopt;
   mark_waiting_stories();
   evict_latest_buffers();
   for (const auto& registry : registries_) registry->request_pages();
-  for (auto& [path, watcher] : watchers_) watcher.request_pages();
+  start_expiry_checks();
   for (const StoryIndex index : context_.take_due_stories()) update_story(index);
   while (const std::optional<StoryIndex> index = context_.take_resumable_story()) update_story(*index);
   context_.update_demand();

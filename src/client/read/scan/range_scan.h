@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "client/read/plan/recreation_watcher.h"
+#include "client/read/plan/expiry_check.h"
 #include "client/read/plan/registry_reader.h"
 #include "storylog/read.h"
 
@@ -37,7 +37,8 @@ class RangeScan {
   // Has no effect unless the story is open and has a tombstone.
   void apply_tombstone(StoryId story);
   void remove_story(StoryIndex index);
-  void watch_path(const StoryDescriptor& deleted_story);
+  void advance_registries();
+  void start_expiry_checks();
   std::optional<Result<EventBatch>> take_batch();
   void raise_min_timestamp(const EventBatch& batch);
   void mark_waiting_stories();
@@ -46,7 +47,7 @@ class RangeScan {
 
   ReadContext context_;
   std::vector<std::unique_ptr<RegistryReader>> registries_;
-  std::map<std::string, RecreationWatcher> watchers_;  // By registry path.
+  std::map<StoryId, ExpiryCheck> expiry_checks_;
   std::map<StoryIndex, StoryReader> stories_;
   std::map<StoryId, StoryIndex> story_indexes_;  // Of `stories_`.
   StoryIndex story_count_ = 0;

@@ -60,8 +60,7 @@ void StoryReader::resolve_id_floor_conflict() {
                    get_path(), *id_floor));
   }
   STORYLOG_COVER("read.skipped_to_id_floor");
-  const StoryDescriptor& story = story_.layout.story;
-  context_.report_expired_range(story, role_ == StoryRole::kNamed ? Timestamp() : story.created_at, *id_floor);
+  context_.get_stories().report_expiry(story_.layout.story, role_, *id_floor);
   story_.layout.expired_through = std::max(story_.layout.expired_through, *id_floor);
   close_sources();
   skip_expired_range(*id_floor);
@@ -162,7 +161,7 @@ void StoryReader::end_at_tombstone() {
   // A keeper may have omitted earlier events in favour of a discarded one.
   const SelectionMode mode = story_.selection.mode;
   if (!is_tombstone_exact_ || mode == SelectionMode::kLast || mode == SelectionMode::kLatest)
-    context_.report_expired_story(get_path(), Timestamp::max(), "was deleted");
+    context_.get_stories().report_discarded_events(get_path());
   close_sources();
 }
 
@@ -196,12 +195,9 @@ void StoryReader::handle_shard_end(const ShardEnd& shard_end) {
 }
 
 void StoryReader::discard_if_unconfirmed(Timestamp deletion_time) {
-  const StoryDescriptor& story = story_.layout.story;
-  if (!context_.is_story_unconfirmed(story.id) || position_ != start_position_ ||
-      position_.timestamp >= context_.get_parameters().end || context_.is_after_follow_start(deletion_time))
-    return;
-  context_.report_expired_story(story.path, story.created_at, "was deleted");
-  context_.discard_story(story_.index);
+  const bool is_unread = position_ == start_position_ && position_.timestamp < context_.get_parameters().end;
+  if (is_unread && context_.get_stories().try_discard_story(story_.layout.story, deletion_time))
+    context_.discard_story(story_.index);
 }
 
 void StoryReader::handle_trim(Timestamp trimmed_through) {
@@ -311,13 +307,16 @@ void StoryReader::replace_layout(StoryLayout layout) {
 
 bool StoryReader::report_deletion(Timestamp deletion_time) {
   STORYLOG_COVER("read.story_deleted");
-  if (is_skipped_as_deleted_) return true;
-  is_skipped_as_deleted_ = role_ == StoryRole::kNamed || role_ == StoryRole::kRecreated
-                               ? context_.remove_deleted_source(story_.layout.story, deletion_time)
-                               : role_ == StoryRole::kChronicleMember && context_.get_parameters().skips_expired;
-  context_.get_tracker().add_skipped_story(get_path());
-  if (!is_skipped_as_deleted_) context_.fail_read(make_error(ErrorCode::kExpired, "{} was deleted", get_path()));
-  return is_skipped_as_deleted_;
+  const StoryDescriptor& story = story_.layout.story;
+  if (role_ == StoryRole::kRegistry) {
+    context_.fail_read(make_error(ErrorCode::kExpired, "{} was deleted", story.path));
+    return false;
+  }
+  Session& session = context_.get_session();
+  if (role_ != StoryRole::kChronicleMember) session.invalidate_story(story.path, story.id);
+  context_.schedule_update();
+  return context_.get_stories().report_deletion(story, deletion_time, session.estimate_cluster_time(),
+                                                context_.was_restored());
 }
 
 }  // namespace storylog

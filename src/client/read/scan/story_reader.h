@@ -9,14 +9,6 @@
 
 namespace storylog {
 
-// Why a read includes a story.
-enum class StoryRole {
-  kNamed,            // Its deletion ends the read with kExpired, unless the read can skip it.
-  kRecreated,        // It reuses the path of a deleted named story, and its deletion has the same effect.
-  kRegistry,         // Its deletion ends the read. It is read without the filter, from any tier.
-  kChronicleMember,  // Its deletion is an error only if it removed events that the read still needs.
-};
-
 // Maintains a set of sources that together hold each unconsumed event of one story exactly once.
 //
 // For each hash, the shards that held it form a chain, of which any layout has one element. The reader follows the
@@ -100,7 +92,6 @@ class StoryReader final : private ShardSource::Observer, private TierSource::Obs
   MonotonicTime last_reopening_time_;
   bool is_tombstone_exact_ = false;
   bool is_refreshing_layout_ = false;
-  bool is_skipped_as_deleted_ = false;
   std::optional<Error> expiration_;  // Reported by the tier source, and not yet skipped.
   std::function<void(Timestamp)> on_data_loss_;
   CallbackScope scope_;

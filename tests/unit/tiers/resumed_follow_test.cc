@@ -1,0 +1,142 @@
+// A follow with the default start resumes below a story's cutoff if, and only if, it has missed no event.
+#include "client/read/range_reader.h"
+#include "client/read/read_position.h"
+#include "coordinator/stories/membership_service.h"
+#include "metadata/retention.h"
+#include "schema/protocol/admin_messages.h"
+#include "simulator/seeded_random.h"
+#include "unit/tiers/tier_cluster.h"
+
+namespace storylog::simulation {
+namespace {
+
+constexpr Duration kRetention = 1min;
+
+// The fixture's story has the retention. The first event of the other story precedes all of its events.
+class ExpiredResumptionTest : public TierCluster, public testing::WithParamInterface<bool> {
+ protected:
+  static constexpr const char* kOtherPath = "project/other";
+
+  void SetUp() override {
+    start_cluster({.retention = kRetention});
+    append_to_other_story();
+    append_events(3);
+  }
+
+  void append_to_other_story() {
+    bool is_stored = false;
+    StoryWriter writer(*session_, kOtherPath, {});
+    writer.append_event({}, [&](const AppendResult& result) { is_stored = result.has_value(); });
+    ASSERT_TRUE(simulator_.run_until([&] { return is_stored; }));
+  }
+
+  // Returns the cursor of the first event, which must be one of the other story.
+  Result<std::string> read_first_cursor(FollowOptions options = {}) {
+    using Sources = std::vector<std::string>;
+    RangeReader reader(*session_, GetParam() ? Sources{"project"} : Sources{kStoryPath, kOtherPath}, std::move(options));
+    while (true) {
+      const auto batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
+      if (!batch) return batch.error();
+      if (batch->events.empty()) continue;
+      EXPECT_EQ(batch->events.front().story, kOtherPath);
+      return make_cursor(batch->events.front());
+    }
+  }
+
+  std::optional<ErrorCode> resume_follow(const std::string& cursor) {
+    append_to_other_story();
+    const Result<std::string> next_cursor = read_first_cursor({.cursor = cursor});
+    return next_cursor ? std::nullopt : std::optional(next_cursor.error().code);
+  }
+
+  void set_retention(Duration retention) {
+    ASSERT_TRUE(wait_for_result<StorySummary>([&](auto callback) {
+      session_->call_coordinator(SetRetentionRequest{.path = kStoryPath, .retention = retention}, 30s, callback);
+    }));
+  }
+
+  void wait_until_deleted(Timestamp timestamp) {
+    for (int round = 0; get_catalog_record().expired_through < timestamp; ++round, simulator_.run_for(10s))
+      ASSERT_LT(round, 100);
+  }
+};
+
+TEST_P(ExpiredResumptionTest, SkipsAnIdleStoryEvenAfterItsFilesWereDeleted) {
+  append_to_other_story();
+  simulator_.run_for(kRetention + 10s);
+  const std::string cursor = read_first_cursor().value();
+  simulator_.run_for(5s);
+  EXPECT_EQ(resume_follow(cursor), std::nullopt);
+  ASSERT_NO_FATAL_FAILURE(wait_until_deleted(end_));
+  simulator_.run_for(3 * kRetention);
+  const std::string later_cursor = read_first_cursor({.cursor = cursor}).value();
+  EXPECT_EQ(resume_follow(later_cursor), std::nullopt);
+}
+
+TEST_P(ExpiredResumptionTest, SkipsTheExpiredEventsOfAStoryThatHasRetainedOnes) {
+  append_to_other_story();
+  simulator_.run_for(kRetention + 10s);
+  append_events(1);
+  const std::string cursor = read_first_cursor().value();
+  simulator_.run_for(5s);
+  EXPECT_EQ(resume_follow(cursor), std::nullopt);
+}
+
+TEST_P(ExpiredResumptionTest, FailsIfAnEventHasExpiredSinceTheFollowBegan) {
+  simulator_.run_for(kRetention - 3s);
+  const std::string cursor = read_first_cursor().value();
+  simulator_.run_for(10s);
+  EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
+  ASSERT_NO_FATAL_FAILURE(wait_until_deleted(end_));
+  EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
+}
+
+TEST_P(ExpiredResumptionTest, FailsIfAShorterRetentionHasExpiredAnEventSince) {
+  simulator_.run_for(20s);
+  const std::string cursor = read_first_cursor().value();
+  set_retention(5s);
+  EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
+}
+
+TEST_P(ExpiredResumptionTest, SkipsEventsThatHadExpiredBeforeTheRetentionWasRemoved) {
+  simulator_.run_for(kRetention + 10s);
+  set_retention(0s);
+  simulator_.run_for(2s);
+  EXPECT_EQ(resume_follow(read_first_cursor().value()), std::nullopt);
+}
+
+TEST_P(ExpiredResumptionTest, CursorWithoutARunningTimeFailsAsBefore) {
+  simulator_.run_for(kRetention + 10s);
+  const std::string cursor = read_first_cursor().value();
+  const FollowOrigin released_origin{decode_follow_origin(cursor).deleted_through};
+  EXPECT_EQ(resume_follow(encode_cursor(*decode_cursor(cursor), released_origin)), ErrorCode::kExpired);
+}
+
+INSTANTIATE_TEST_SUITE_P(ListAndChronicle, ExpiredResumptionTest, testing::Bool());
+
+// The histories have enough gaps that later runs move them.
+TEST(EarlierCutoffTest, NeverExceedsTheCutoffOfItsTime) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SeededRandom random(seed);
+    RunningTime running_time{.end = Timestamp(1h)};
+    StoryRecord record{.story = {.created_at = running_time.end}, .state = StoryState::kActive, .retention = 100s};
+    std::vector<std::pair<Timestamp, Timestamp>> cutoffs;  // With the end of their running time.
+    for (int step = 0; step < 600; ++step) {
+      const Timestamp end = running_time.end + std::chrono::seconds(random.draw_integer(1, 5));
+      random.draw_integer(0, 3) == 0 ? running_time.add_gap(end) : running_time.add_run(end);
+      cutoffs.emplace_back(end, apply_retention(record, running_time));
+      if (random.draw_integer(0, 99) == 0) {
+        record.cutoff_at_retention_change = record.expired_through = cutoffs.back().second;
+        record.retention_changed_at = end;
+        record.retention = std::chrono::seconds(random.draw_integer(1, 200));
+      } else {
+        ASSERT_EQ(compute_earlier_cutoff(record, running_time, end), cutoffs.back().second);
+      }
+      for (const auto& [earlier_end, cutoff] : cutoffs)
+        ASSERT_LE(compute_earlier_cutoff(record, running_time, earlier_end), cutoff) << "seed=" << seed;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace storylog::simulation
