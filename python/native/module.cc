@@ -177,8 +177,10 @@ void bind_reader(py::module_& module) {
   py::class_<EventSource>(module, "EventSource").def("scan", &start_scan).def("follow", &start_follow);
   module.def("make_cursor", [](int64_t timestamp, std::string_view story, std::string_view operation_id,
                                int64_t deleted_through, int64_t running_time_end) {
-    return make_cursor(Event{.timestamp = make_timestamp(timestamp), .story = story, .operation_id = operation_id,
-.follow_origin = {make_timestamp(deleted_through), make_timestamp(running_time_end)}});
+    return make_cursor(Event{.timestamp = make_timestamp(timestamp),
+                             .story = story,
+                             .operation_id = operation_id,
+                             .follow_origin = {make_timestamp(deleted_through), make_timestamp(running_time_end)}});
   });
 }
 

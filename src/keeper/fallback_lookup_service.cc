@@ -87,7 +87,8 @@ void FallbackLookupService::handle_request(const GetShardsRequest& request,
     shard_reads_.join_request(path, std::bind_front(read_shards, std::ref(keeper_.node.metadata), path),
                               std::move(callback));
   };
-  run_lookup<GetShardsReply>(read_store, std::bind_front(&PeerLookup::find_shards, &peers_, request.path, request.story),
+  run_lookup<GetShardsReply>(read_store,
+                             std::bind_front(&PeerLookup::find_shards, &peers_, request.path, request.story),
                              [responder](const Result<GetShardsReply>& reply) { responder.send_result(reply); });
 }
 

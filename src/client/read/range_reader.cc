@@ -124,8 +124,8 @@ class RangeReader::Implementation {
     specification_.parameters.starts_at_retained_times = parameters.starts_at_retained_times;
     if (has_returned_batch_) return;
     const std::optional<MonotonicTime> start_time = parameters.follow_history->default_start_time;
-    origin_ = start_time ? FollowOrigin{session_.convert_to_cluster_time(*start_time), Timestamp::max()}
-                         : parameters.origin;
+    origin_ =
+        start_time ? FollowOrigin{session_.convert_to_cluster_time(*start_time), Timestamp::max()} : parameters.origin;
   }
 
   // The batch's events share its origin, so the first one decides whether that is needed.

@@ -84,7 +84,8 @@ void ReadContext::report_lost_range(const std::string& story_path, const TimeRan
 
 Timestamp ReadContext::estimate_start_time() const {
   const auto& history = parameters_.follow_history;
-  return session_.convert_to_cluster_time(history ? history->default_start_time.value_or(parameters_.start_time) : parameters_.start_time);
+  return session_.convert_to_cluster_time(history ? history->default_start_time.value_or(parameters_.start_time)
+                                                  : parameters_.start_time);
 }
 
 void ReadContext::discard_story(StoryIndex story) {

@@ -21,7 +21,7 @@ using BarrierIndexes = std::map<PartitionId, LogIndex>;
 
 // What a follow knows of its stories across its scans, of which a restore starts another. A StorySet updates it.
 struct FollowHistory {
-  std::optional<MonotonicTime> default_start_time;  // When the follow began, if it has the default start.
+  std::optional<MonotonicTime> default_start_time;        // When the follow began, if it has the default start.
   std::map<std::string, Timestamp> first_creation_times;  // Of the first opened story, by path.
   std::map<std::string, Timestamp> first_start_times;     // Where the read of that story began.
   // The last opened story of each named path, or no id if the follow has skipped that story as deleted.
@@ -54,8 +54,8 @@ struct ReadParameters {
   std::function<void(Timestamp)> id_expiry_observer;  // See RangeReader::set_id_expiry_observer. May be empty.
   Task open_start_observer;  // Runs for each opened story whose acceptance window covers `start`. May be empty.
   std::shared_ptr<FollowHistory> follow_history;  // Null in a replay.
-  FollowOrigin origin;  // From the cursor of a resumed follow.
-  std::optional<SummaryQuery> summary;  // See RangeReader::accept_partial_summaries.
+  FollowOrigin origin;                            // From the cursor of a resumed follow.
+  std::optional<SummaryQuery> summary;            // See RangeReader::accept_partial_summaries.
 
   uint32_t get_batch_size_bytes() const { return std::min(page_bytes, max_batch_bytes); }
 };

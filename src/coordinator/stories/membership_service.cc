@@ -49,7 +49,8 @@ Timestamp compute_earlier_cutoff(const StoryRecord& record, const RunningTime& r
   if (!earlier.retention) return earlier.expired_through;
   // No age has grown by more than the time that has passed.
   const Duration min_retention = record.story.acceptance_window + kMinRetention / 2;
-  earlier.retention = std::max(*earlier.retention, min_retention) + std::max<Duration>(running_time.end - earlier_end, 0ns);
+  earlier.retention =
+      std::max(*earlier.retention, min_retention) + std::max<Duration>(running_time.end - earlier_end, 0ns);
   return apply_retention(earlier, running_time);
 }
 

@@ -261,7 +261,7 @@ void Appender::fail_id_check(HeldAppend& held, Rejection rejection) {
   const StreamKey key = held.get_stream_key();
   const StoredShard* shard = partition_.state.find_open_shard(key.first);
   if (shard == nullptr || !held.append.has_known_original()) return reject_held_append(held, std::move(rejection));
-  held.append.abandon_id_check(std::move(rejection));
+  held.append.fail_id_check(std::move(rejection));
   start_step(held, *shard, IdStep::kDone);
   resume_stream(key);
 }

@@ -287,7 +287,9 @@ def test_follow_from_now_returns_before_the_acceptance_window_has_passed(cluster
         pending_stream.result().close()
 
 
-@pytest.mark.parametrize(("source", "start"), [("lab/runs", "now"), ("lab/runs", "now-1s"), ("lab", "now"), ("lab", "now-1ns")])
+@pytest.mark.parametrize(
+    ("source", "start"), [("lab/runs", "now"), ("lab/runs", "now-1s"), ("lab", "now"), ("lab", "now-1ns")]
+)
 def test_an_asyncio_follow_starts_before_the_acceptance_window_has_passed(cluster, source, start):
     async def enter_stream():
         async with storylog.aio.connect(cluster.endpoint, timeout=60) as client:

@@ -28,7 +28,8 @@ struct FollowedSet {
   const std::shared_ptr<FollowHistory> history = parameters.follow_history = std::make_shared<FollowHistory>();
   VerdictTracker tracker{parameters.start, parameters.end, /*is_follow=*/true};
   std::vector<Error> errors;
-  StorySet stories{parameters, tracker, [] { return make_time(100); }, [this](Error error) { errors.push_back(std::move(error)); }};
+  StorySet stories{parameters, tracker, [] { return make_time(100); },
+                   [this](Error error) { errors.push_back(std::move(error)); }};
 };
 
 TEST(StorySetTest, WatchesThePathOfASkippedStoryAndOpensOnlyItsSuccessor) {
@@ -102,7 +103,8 @@ TEST(StorySetTest, OutcomeOfAChronicleDoesNotDependOnTheOrderOfReplies) {
       if (!is_deletion) model.push_back({make_layout(model.size() + 1, fmt::format("c/{}", step), step)});
       ModelStory& story = is_deletion ? model[index] : model.back();
       if (is_deletion) story.deleted_at = make_time(step);
-      entries.emplace_back(make_time(step), RegistryEntry{story.layout.story.id, story.layout.story.path, {}, is_deletion});
+      entries.emplace_back(make_time(step),
+                           RegistryEntry{story.layout.story.id, story.layout.story.path, {}, is_deletion});
     }
     const Timestamp start = make_time(random.draw_integer(0, 21));
     const Timestamp deleted_through = make_time(random.draw_integer(0, 21));
@@ -118,7 +120,8 @@ TEST(StorySetTest, OutcomeOfAChronicleDoesNotDependOnTheOrderOfReplies) {
         frontier = ++applied_count < entries.size() ? entries[applied_count].first : make_time(100);
         members.advance_frontier(frontier);
       } else if (action == 3) {
-        for (size_t index = 0; index < applied_count; ++index) members.apply_entry(entries[index].first, entries[index].second);
+        for (size_t index = 0; index < applied_count; ++index)
+          members.apply_entry(entries[index].first, entries[index].second);
       } else if (const std::optional<StoryId> story = action < 7 ? members.start_lookup() : std::nullopt) {
         lookups.push_back(*story);
       } else if (!lookups.empty()) {
@@ -132,7 +135,8 @@ TEST(StorySetTest, OutcomeOfAChronicleDoesNotDependOnTheOrderOfReplies) {
         }
       }
       for (const ModelStory& story : model) {
-        const bool is_awaited = story.layout.story.created_at < frontier && story.deleted_at == Timestamp::max() && !story.is_opened;
+        const bool is_awaited =
+            story.layout.story.created_at < frontier && story.deleted_at == Timestamp::max() && !story.is_opened;
         if (is_awaited) {
           ASSERT_LE(follow.tracker.get_frontier().timestamp, story.layout.story.created_at);
         }

@@ -100,8 +100,8 @@ TEST(StoredFormats, DecodesTopologyRecords) {
   check_record(
       "partition",
       PartitionRecord{.id = {1},
-                      .homes = {member.node},
-                      .spares = {{"b", "b:1"}},
+                      .assignees = {member.node},
+                      .standbys = {{"b", "b:1"}},
                       .lost_nodes = {"c"},
                       .last_claimed_epoch = {3},
                       .epochs = {{.number = {2}, .base_index = 10, .checkpoint_index = 12, .members = {member}}},

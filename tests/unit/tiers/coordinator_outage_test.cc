@@ -124,15 +124,15 @@ TEST_F(CoordinatorOutageTest, AppendsReplaceARemovedShardWithoutTheMetadataStore
 
 TEST_F(CoordinatorOutageTest, KeeperFindsEveryRouteWithoutTheMetadataStore) {
   ASSERT_NO_FATAL_FAILURE(split_story(1h));
-  const auto listing =
-      wait_for_result<ListMergersReply>([&](auto callback) { session_->list_mergers(10s, callback); });
+  const auto listing = wait_for_result<ListMergersReply>([&](auto callback) { session_->list_mergers(10s, callback); });
   ASSERT_EQ(listing->partitions.size(), scenario_.keeper_count);
   start_outage();
   simulator_.get_network().isolate_machine(SimulatedMetadata::kMachineName);
   const Address keeper = client_->find_route(layout_.shards.at(0).partition)->keepers.at(0).address;
   for (const PartitionId partition : listing->partitions) {
     const auto route = wait_for_result<PartitionRoute>([&](auto callback) {
-      client_->get_rpc_client().call(keeper, GetRouteRequest{.partition = partition, .allows_lookup = true}, 1s, callback);
+      client_->get_rpc_client().call(keeper, GetRouteRequest{.partition = partition, .allows_lookup = true}, 1s,
+                                     callback);
     });
     ASSERT_TRUE(route) << route.error().message;
     EXPECT_EQ(route->partition, partition);

@@ -33,7 +33,8 @@ class ExpiredResumptionTest : public TierCluster, public testing::WithParamInter
   // Returns the cursor of the first event, which must be one of the other story.
   Result<std::string> read_first_cursor(FollowOptions options = {}) {
     using Sources = std::vector<std::string>;
-    RangeReader reader(*session_, GetParam() ? Sources{"project"} : Sources{kStoryPath, kOtherPath}, std::move(options));
+    RangeReader reader(*session_, GetParam() ? Sources{"project"} : Sources{kStoryPath, kOtherPath},
+                       std::move(options));
     while (true) {
       const auto batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
       if (!batch) return batch.error();

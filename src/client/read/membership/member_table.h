@@ -57,7 +57,7 @@ class MemberTable {
  private:
   // A story may stop being pending in any state.
   enum class State : uint8_t {
-    kQueued,    // To kLookingUp.
+    kQueued,  // To kLookingUp.
     kLookingUp,
     kDeferred,  // It may be deleted, and its tombstone's time decides whether that is an error. To kQueued.
   };

@@ -20,8 +20,8 @@ StorySet::UncheckedRange::UncheckedRange(VerdictTracker& tracker, ExpiredRange e
   source.set_floor(range.start.timestamp);
 }
 
-StorySet::StorySet(const ReadParameters& parameters, VerdictTracker& tracker,
-                   std::function<Timestamp()> get_start_time, std::function<void(Error)> on_failure)
+StorySet::StorySet(const ReadParameters& parameters, VerdictTracker& tracker, std::function<Timestamp()> get_start_time,
+                   std::function<void(Error)> on_failure)
     : parameters_(parameters),
       tracker_(tracker),
       get_start_time_(std::move(get_start_time)),

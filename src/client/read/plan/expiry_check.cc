@@ -26,7 +26,8 @@ void ExpiryCheck::read_remainder(Timestamp earlier_cutoff) {
     return std::max(range.start, remainder.start) < std::min(range.end, remainder.end);
   };
   if (std::ranges::any_of(layout.unknown_ranges, overlaps_remainder) ||
- std::ranges::any_of(layout.cluster_unknown_ranges, overlaps_remainder)) return finish_check(true);
+      std::ranges::any_of(layout.cluster_unknown_ranges, overlaps_remainder))
+    return finish_check(true);
   reader_ = std::make_unique<RangeReader>(session_, layout.story,
                                           ReplayOptions{.start = remainder.start,
                                                         .end = remainder.end,

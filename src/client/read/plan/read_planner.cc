@@ -248,7 +248,7 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
   // A late reply must not use up the time that the range has to close.
   if (specification_.wait)
     plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
-  if (is_unanswered(reply)) return abandon_refresh();
+  if (is_unanswered(reply)) return cancel_refresh();
   --refresh_count_;
   // A read of an empty range may send no other request that checks the token.
   if (!reply &&
@@ -266,7 +266,7 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
   finish_if_resolved();
 }
 
-void ReadPlanner::abandon_refresh() {
+void ReadPlanner::cancel_refresh() {
   for (const StoryLayout& registry : plan_.registries) {
     if (may_lack_unknown_range(registry, specification_, plan_.parameters.start.timestamp,
                                session_.estimate_cluster_time())) {
@@ -310,11 +310,10 @@ Result<void> ReadPlanner::set_range(Timestamp now) {
   start =
       specification_.start ? resolve_bound(*specification_.start, now) : std::min(get_oldest_retained_time(end), end);
   plan_.parameters.starts_at_retained_times = !specification_.start && start < end;
-  if (plan_.parameters.starts_at_retained_times && !specification_.wait)
-    {
- FollowHistory& history = *plan_.parameters.follow_history;
- history = {.default_start_time = plan_.parameters.start_time, .named_stories = std::move(history.named_stories)};
-}
+  if (plan_.parameters.starts_at_retained_times && !specification_.wait) {
+    FollowHistory& history = *plan_.parameters.follow_history;
+    history = {.default_start_time = plan_.parameters.start_time, .named_stories = std::move(history.named_stories)};
+  }
   // The caller's clock may be ahead of the cluster's, so a start after "now" selects an empty range.
   plan_.parameters.ends_at_now = is_relative(specification_.end) && end == now;
   if (plan_.parameters.ends_at_now) end = std::max(start, end);

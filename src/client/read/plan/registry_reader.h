@@ -18,8 +18,8 @@ class RegistryReader {
   using StoryHandler = std::function<void(StoryLayout)>;
 
   RegistryReader(ReadContext& context, MemberTable& members, StoryLayout registry_layout, StoryHandler on_story);
-  // Holds the read back until it has resolved the registry. While a follow's chronicle does not exist, the read advances
-  // as far as a coordinator confirms that.
+  // Holds the read back until it has resolved the registry. While a follow's chronicle does not exist, the read
+  // advances as far as a coordinator confirms that.
   RegistryReader(ReadContext& context, MemberTable& members, const std::string& registry_path, StoryHandler on_story);
   RegistryReader(const RegistryReader&) = delete;
   RegistryReader& operator=(const RegistryReader&) = delete;
