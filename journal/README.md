@@ -88,6 +88,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [reads](reads.md): One set of sources per story
 - [verdict-tracker](verdict-tracker.md): One class for the verdict
+- [story-set](story-set.md): One owner of a read's stories, and follows that resume below a cutoff
 - [queries](queries.md): Reads that cost what they return
 - [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
 - [follower-packets](follower-packets.md): The packets of followers, and catching up

@@ -148,6 +148,9 @@ Someone other than its author read each of the first three changes.
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
 | The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
 | `test_handled_interrupt_shortens_no_later_close` and `test_sigint_bounds_the_close_of_an_asyncio_writer` have no expected failures | Stricter. The first has one more case, and its former expected failure waits 3 s like the others |
+| `test_follow_resumes_below_events_that_had_expired_before_it_began` is no expected failure, and sets the retention when it creates the story | Not reviewed. A retention that was changed within the running time's last step before the follow counts as changed after it, which a slow run would have hit. It now also requires the skipped story |
+| `KnownIssueMakeCursorLacksTheDefaultStart` became `CursorOfAnEventKeepsTheDefaultStart` and `CursorOfATimeIsAnExplicitStart` | Not reviewed. It made its cursor from a time alone, which cannot carry a follow's origin. The second test has its steps, and expects `EXPIRED` |
+| The expected failures of a follow's lost chronicle, a chronicle's open start, and a removed shard without etcd are ordinary tests | Stricter. They also read a recreated story, use asyncio, and replay the appended events |
 | The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |

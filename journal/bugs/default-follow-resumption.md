@@ -10,10 +10,9 @@
 - **Other conditions.** It sends no new kind of request, so a failed node, etcd or the coordinators affect it as before. A story's acceptance window and retention play no part.
 - **Tests.** `ResumedFollowTest` and `test_event_cursors_keep_the_default_start`.
 
-## Open
+## Below a retention cutoff, and from `make_cursor`
 
-- A cursor below the retention cutoff of any followed story is still `EXPIRED`. The cutoff advances with the clock, and a client cannot tell whether the range that has expired
-  since the follow began had events. Skipping it could be a silent gap. A fix needs the servers to keep the timestamp of each story's last expired event.
-  `test_follow_resumes_below_events_that_had_expired_before_it_began` is expected to fail. Reading the range regardless of the retention was rejected without a trial. It works only until
-  the mergers collect that range, after a minute. It also needs each story's cutoff at the follow's start, which the cursor's time does not give after a downtime or `set-retention`.
-- In C++, `make_cursor` has only an event or a time, so only `EventBatch::cursor` has the field. `KnownIssueMakeCursorLacksTheDefaultStart` shows it.
+A cursor below the cutoff of any followed story was still `EXPIRED`, and C++'s `make_cursor` lacked the time. [story-set](../story-set.md#resuming-below-a-cutoff) has the fix and its options.
+An `Event` now carries the follow's origin. A cursor that is made from a time alone means that `start`, as it always has.
+
+**Tests.** `ExpiredResumptionTest`, `EarlierCutoffTest`, `ResumedFollowTest.CursorOfAnEventKeepsTheDefaultStart` and `test_follow_resumes_below_events_that_had_expired_before_it_began`.

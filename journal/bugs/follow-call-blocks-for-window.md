@@ -15,6 +15,6 @@ An earlier progress mark would have changed the marks of every interface.
 **Cost.** If such a follow fails after those 250 ms, as when its keepers are down, its first step raises the error instead of the call.
 An invalid argument, a missing story and a refused token still fail the call.
 
-**Remaining.** A chronicle's follow from a past time within a member's window still waits until that time is final, because the plan lacks the members' windows.
+**Chronicles.** A chronicle's follow from a past time within a member's window still waited, because the plan lacks the members' windows. The scan now checks each story when it opens it.
 
 **Tests.** `test_follow_from_now_returns_before_the_acceptance_window_has_passed` and the two tests after it in `tests/integration/python/test_client.py`.

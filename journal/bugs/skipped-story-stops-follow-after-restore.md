@@ -16,7 +16,8 @@ A reader that hears of a deletion from a coordinator now resolves the registry, 
 
 **Test.** `test_follow_continues_after_a_restore_loses_a_skipped_story`.
 
-**Open.** A tester of this fix showed that the follow still stops if the backup lacks the skipped story's whole chronicle. Such a chronicle has no registry, so nothing closes its
+**A lost chronicle.** A tester of this fix showed that the follow still stopped if the backup lacked the skipped story's whole chronicle. Such a chronicle has no registry, so nothing closes its
 time. A follow that continued could report progress beyond the first event of a new story with that path, which is worse than the error.
 Polling a coordinator for the chronicle does not prevent that: a keeper stamps the registration, and its clock may lag behind the time of the last `NOT_FOUND`.
-`test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story` is expected to fail.
+The [committed running time](../story-set.md#a-chronicle-that-a-restore-has-lost) now closes it.
+`test_follow_continues_after_a_restore_loses_the_chronicle_of_a_skipped_story` also creates the story again.

@@ -11,9 +11,12 @@
 - **Cost.** One new request and one new field. None is sent while a coordinator answers within 200 ms, or 60 ms after a failure to resolve `now`.
   A keeper has at most two such reads of etcd in flight.
 - **Tests.** tests/integration/python/test_coordinator_outage.py, and `CoordinatorOutageTest` for removed shards, a failed keeper, etcd and a recreated story.
-- **Limit.** If etcd is down as well, a removed shard cannot be replaced, and a route is found only if a known keeper has a replica or has cached it.
-  `CoordinatorOutageTest.KnownIssueAppendsReplaceARemovedShardWithoutTheMetadataStore` shows the first case.
+- **Without etcd as well,** a removed shard could not be replaced, and a route was found only if a known keeper had it. If its read of etcd fails or takes 500 ms, a keeper now asks all
+  registered keepers, and combines their open shards into one cover of the hashes. Each keeper watches the nodes' records for that, and runs at most four such lookups of each kind.
+  The tests are `AppendsReplaceARemovedShardWithoutTheMetadataStore` and `KeeperFindsEveryRouteWithoutTheMetadataStore`.
 
 | Rejected option | Reason |
 |---|---|
 | Add the successors' routes to `ShardEnd` | Only the leader of the handoff knows them, they become outdated, and a removed shard sends none |
+| Clients refresh their layouts before the keepers remove a shard | An idle client would no longer be silent, and an outage can outlast any interval |
+| The client asks all keepers | Thousands of clients would each connect to every keeper, while a keeper combines their requests |
