@@ -7,9 +7,12 @@
   If the story turns out to be deleted, the log stays for `spool flush --force`, instead of going to the file of refused events.
 - **Cost.** That second, while no coordinator answers. Plain use, one node down and etcd down are unchanged. Split stories, windows and retentions are not involved.
 - **Tests.** `BacklogSenderTest`.
-- **Still open.** The client's earlier writers of the story also wait while a paused process has the sender's lock of a listed log, and while no coordinator can judge a log with another
-  story id than the cached one. Their events stay in the spool. The new writer must wait, or it would overtake the leftovers, and all of these writers share one log.
+- **Another story id.** A log with another id than the cached one still waited for a coordinator. The sender now also asks the keepers for the story's shards, and skips the log
+  if they show that the cached story still has the path.
+- **Still open.** The client's earlier writers of the story also wait while a paused process has the sender's lock of a listed log.
+  Their events stay in the spool. The new writer must wait, or it would overtake the leftovers, and all of these writers share one log.
   Undoing the earlier fix would replace this stall with a permanently wrong order. Sending without the lock would race with the other sender's removal of files.
   `test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer` is expected to fail.
-- **Two further designs** were analysed and not built, because each replaces the stall with a wrong order. A read-only second sender would get duplicates, which the writer order does not cover.
+- **Three further designs** were analysed and not built, because each replaces the stall with a wrong order, or hardly shortens it. A read-only second sender could not record its attempts, so the paused one could later store expired events again.
   A separate log for the earlier writers would let their events overtake those that the new writer has already appended, which `test_writers_of_a_client_and_ended_writers_alternate_in_order` forbids.
+  Letting them continue only until the new writer's first append would pass that test and the expected failure, but a new writer normally appends at once.

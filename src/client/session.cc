@@ -79,7 +79,7 @@ void Session::schedule_shard_lookup(const std::shared_ptr<ShardLookup>& lookup) 
     const StoryId known_story = cached != layouts_.end() ? cached->second.story.id : lookup->known_layout.story.id;
     const GetShardsRequest request{lookup->request.path,
                                    lookup->request.expected_story ? lookup->request.expected_story : known_story};
-    if (const std::optional<Address> keeper = routes_.select_next_keeper(lookup->keeper_index))
+    if (const auto keeper = request.story ? routes_.select_next_keeper(lookup->keeper_index) : std::nullopt)
       rpc_client_.call(*keeper, request, kShardLookupTimeout, on_reply);
     schedule_shard_lookup(lookup);
   });

@@ -81,10 +81,11 @@ bool BacklogSender::has_cached_layout() const {
   return session_.has_cached_layout(logs_.front()->get_story_path(), logs_.front()->get_story_id());
 }
 
-// A coordinator is preferred to the cache, since the cached story may have been deleted.
+// A coordinator is preferred to the cache, since the cached story may have been deleted. Without one, the keepers can
+// confirm that the cached story still has the path.
 void BacklogSender::resolve_story() {
   if (has_resolution_failed_ && has_cached_layout()) return send_log();
-  session_.fetch_story_layout({.path = logs_.front()->get_story_path()},
+  session_.fetch_story_shards({.path = logs_.front()->get_story_path()}, /*known_layout=*/{},
                               has_cached_layout() ? kCachedResolutionTimeout : kResolutionTimeout,
                               scope_.bind([this](const Result<StoryLayout>& layout) { check_story(layout); }));
 }

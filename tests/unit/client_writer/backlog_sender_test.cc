@@ -73,6 +73,28 @@ TEST_F(BacklogSenderTest, DoesNotSkipALogBecauseOfAnOutdatedCache) {
   EXPECT_EQ(events.size(), 1);
 }
 
+TEST_F(BacklogSenderTest, SkipsTheLogOfAnotherStoryOnceAKeeperConfirmsTheCachedOne) {
+  serves_shard_lookups = true;
+  send_ended_logs(2, StoryId{story_id.value + 1});
+  simulator.run_for(2s);
+  EXPECT_TRUE(sender->is_finished());
+  EXPECT_EQ(error_codes, std::vector(2, ErrorCode::kNotFound));
+  EXPECT_EQ(list_spool(directory.get_path(), "")->ended_logs.size(), 2);
+  EXPECT_TRUE(events.empty());
+}
+
+TEST_F(BacklogSenderTest, DoesNotSkipALogOfTheStoryThatAKeeperReports) {
+  serves_shard_lookups = true;
+  reshard_story(0);
+  ++story_id.value;
+  reshard_story(1);
+  send_ended_logs(1, story_id);
+  simulator.run_for(10s);
+  coordinator->resume();
+  ASSERT_TRUE(simulator.run_until([&] { return sender->is_finished(); }));
+  EXPECT_EQ(events.size(), 1);
+}
+
 // Each attempt times out after 2 min, and the sender then restarts.
 TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSent) {
   SpoolLog log(directory.get_path(), kStoryPath, 0);

@@ -105,6 +105,10 @@ void FakeCluster::start_keeper(size_t keeper_index) {
         schedulers_[keeper_index]->schedule_task(epoch_ > request.known_epoch ? 0ms : request.max_wait, reply);
         route_polls_.emplace_back(keeper_index, reply);
       });
+  server.register_handler<GetShardsRequest>([this](GetShardsRequest, const Responder<GetShardsReply>& responder) {
+    if (!serves_shard_lookups) return responder.send_error({ErrorCode::kUnavailable, "the lookup has no answer"});
+    responder.send_reply({story_id, open_shards});
+  });
   server.register_handler<ResolveNowRequest>(
       [this](const ResolveNowRequest& /*request*/, const Responder<ResolveNowReply>& responder) {
         responder.send_reply({.now = get_cluster_time(), .cluster_time = get_cluster_time()});

@@ -55,6 +55,7 @@ struct FakeCluster {
   Duration commit_delay = 2ms;
   Duration tick{};
   Timestamp lost_through;
+  bool serves_shard_lookups = false;
   bool routes_by_writer = false;  // Of the shards of later splits.
 
  private:
