@@ -269,7 +269,7 @@ Result<FenceReply> Replica::handle_fence(const FenceRequest& request) {
   // An attempt of this keeper whose epoch is being fenced sees the later claim and ends before it commits anything.
   update_role();
   if (leader_) {
-    apply_committed_entries();  // Standbys clients a retry of the appends that are already committed.
+    apply_committed_entries();  // Saves clients a retry of the appends that are already committed.
     if (leader_) stop_leading();
   }
   failure_detector_.postpone_failover(state_.context.options.failover_timeout + state_.context.link_delay);
