@@ -170,7 +170,7 @@ TEST_F(ResumedFollowTest, ReturnsTheEventsBelowAnUnreadableRangeOfTheRegistry) {
   simulator.run_for(100ms);
   model.trim_story("c/");
   for (FakeNode& merger : cluster.mergers) merger.error = Error{ErrorCode::kUnavailable, "the archive is unreachable"};
-  const std::string cursor = encode_cursor({replay->final_events.at(0).timestamp}, simulator.get_time());
+  const std::string cursor = encode_cursor({replay->final_events.at(0).timestamp}, {simulator.get_time()});
   EXPECT_EQ(run_follow(cursor)->final_events, replay->final_events);
 }
 
@@ -182,7 +182,7 @@ TEST_F(ResumedFollowTest, DeletedStoryBlocksNoEventAfterItsTombstoneIsRead) {
   cluster.stall_log();  // The registry's frontier stays between the tombstone and the cursor's deleted_through.
   simulator.run_for(100ms);
   const std::vector<ModelEvent> expected_events = model.list_events("c/s");
-  const std::string cursor = encode_cursor({expected_events.at(0).timestamp}, simulator.get_time());
+  const std::string cursor = encode_cursor({expected_events.at(0).timestamp}, {simulator.get_time()});
 
   const auto follow = run_follow(cursor);
   EXPECT_EQ(follow->final_events, expected_events);

@@ -65,12 +65,12 @@ class ExpiredResumptionTest : public TierCluster, public testing::WithParamInter
 TEST_P(ExpiredResumptionTest, SkipsAnIdleStoryEvenAfterItsFilesWereDeleted) {
   append_to_other_story();
   simulator_.run_for(kRetention + 10s);
-  const std::string cursor = read_first_cursor().value();
+  const std::string cursor = *read_first_cursor();
   simulator_.run_for(5s);
   EXPECT_EQ(resume_follow(cursor), std::nullopt);
   ASSERT_NO_FATAL_FAILURE(wait_until_deleted(end_));
   simulator_.run_for(3 * kRetention);
-  const std::string later_cursor = read_first_cursor({.cursor = cursor}).value();
+  const std::string later_cursor = *read_first_cursor({.cursor = cursor});
   EXPECT_EQ(resume_follow(later_cursor), std::nullopt);
 }
 
@@ -78,14 +78,14 @@ TEST_P(ExpiredResumptionTest, SkipsTheExpiredEventsOfAStoryThatHasRetainedOnes) 
   append_to_other_story();
   simulator_.run_for(kRetention + 10s);
   append_events(1);
-  const std::string cursor = read_first_cursor().value();
+  const std::string cursor = *read_first_cursor();
   simulator_.run_for(5s);
   EXPECT_EQ(resume_follow(cursor), std::nullopt);
 }
 
 TEST_P(ExpiredResumptionTest, FailsIfAnEventHasExpiredSinceTheFollowBegan) {
   simulator_.run_for(kRetention - 3s);
-  const std::string cursor = read_first_cursor().value();
+  const std::string cursor = *read_first_cursor();
   simulator_.run_for(10s);
   EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
   ASSERT_NO_FATAL_FAILURE(wait_until_deleted(end_));
@@ -94,7 +94,7 @@ TEST_P(ExpiredResumptionTest, FailsIfAnEventHasExpiredSinceTheFollowBegan) {
 
 TEST_P(ExpiredResumptionTest, FailsIfAShorterRetentionHasExpiredAnEventSince) {
   simulator_.run_for(20s);
-  const std::string cursor = read_first_cursor().value();
+  const std::string cursor = *read_first_cursor();
   set_retention(5s);
   EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
 }
@@ -103,12 +103,12 @@ TEST_P(ExpiredResumptionTest, SkipsEventsThatHadExpiredBeforeTheRetentionWasRemo
   simulator_.run_for(kRetention + 10s);
   set_retention(0s);
   simulator_.run_for(2s);
-  EXPECT_EQ(resume_follow(read_first_cursor().value()), std::nullopt);
+  EXPECT_EQ(resume_follow(*read_first_cursor()), std::nullopt);
 }
 
 TEST_P(ExpiredResumptionTest, CursorWithoutARunningTimeFailsAsBefore) {
   simulator_.run_for(kRetention + 10s);
-  const std::string cursor = read_first_cursor().value();
+  const std::string cursor = *read_first_cursor();
   const FollowOrigin released_origin{decode_follow_origin(cursor).deleted_through};
   EXPECT_EQ(resume_follow(encode_cursor(*decode_cursor(cursor), released_origin)), ErrorCode::kExpired);
 }

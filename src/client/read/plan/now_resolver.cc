@@ -148,7 +148,8 @@ void NowResolver::start_listing_stories() {
                             .start_time = start_time_};
   listing_context_ = std::make_unique<ReadContext>(session_, std::move(parameters), [this] { advance_listing(); });
   for (StoryLayout& layout : std::exchange(unlisted_registries_, {})) {
-    registries_.push_back(std::make_unique<RegistryReader>(*listing_context_, std::move(layout),
+    MemberTable& members = listing_context_->get_stories().add_chronicle(layout);
+    registries_.push_back(std::make_unique<RegistryReader>(*listing_context_, members, std::move(layout),
                                                            [this](const StoryLayout& member) { add_story(member); }));
   }
 }
