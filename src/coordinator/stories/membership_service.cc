@@ -31,7 +31,7 @@ GetEarlierCutoffReply MembershipService::get_earlier_cutoff(const GetEarlierCuto
 }
 
 // The cache has every registry that was created before its running time was applied. After a recovery, a later one's
-// `created_at` is at least that time: see StoryDriver::create_registry_after_recovery.
+// `created_at` is at least that time: see StoryDriver::commit_creation.
 Result<ConfirmAbsenceReply> MembershipService::confirm_absence(const ConfirmAbsenceRequest& request) const {
   if (!is_registry_path(request.path))
     return make_error(ErrorCode::kInvalidArgument, "path={:?} is not that of a registry", request.path);

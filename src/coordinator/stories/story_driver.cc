@@ -100,26 +100,25 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
   };
   const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
     if (!unknown_time) return on_created(unknown_time.error());
-    const RecordMutation<StoryRecord> create = std::bind_front(mutation, unknown_time->record);
-    if (is_registry_path(path) && !context_.node.unknown_ranges.empty())
-      return create_registry_after_recovery(path, create, on_created);
-    update_and_wait(path, create, {Wait::kUntilCreated, on_created});
+    commit_creation(path, std::bind_front(mutation, unknown_time->record), on_created);
   };
   if (context_.node.unknown_ranges.empty()) return create_record(StoredRecord<UnknownTimeRecord>{});
   read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, scope_.bind(create_record));
 }
 
-void StoryDriver::create_registry_after_recovery(const std::string& path, const RecordMutation<StoryRecord>& create,
-                                                 const Callback<StoryRecord>& callback) {
-  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& applied) {
-    if (!applied) return callback(applied.error());
+void StoryDriver::commit_creation(const std::string& path, const RecordMutation<StoryRecord>& create,
+                                  const Callback<StoryRecord>& callback) {
+  if (!is_registry_path(path) || context_.node.unknown_ranges.empty())
+    return update_and_wait(path, create, {Wait::kUntilCreated, callback});
+  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& stored_time) {
+    if (!stored_time) return callback(stored_time.error());
     // A second write would repeat a condition that may have failed.
     const auto write_count = std::make_shared<int>();
     const auto mutation = [=](std::optional<StoryRecord>& record, Transaction& transaction) {
       std::optional<StoryRecord> created = record;
       if (!create(created, transaction) || ++*write_count > 1) return false;
-      created->story.created_at = std::max(created->story.created_at, applied->record.value_or(RunningTime()).end);
-      transaction.conditions.push_back({kAppliedRunningTimeKey, applied->revision});
+      created->story.created_at = std::max(created->story.created_at, stored_time->record.value_or(RunningTime()).end);
+      transaction.conditions.push_back({kAppliedRunningTimeKey, stored_time->revision});
       record = std::move(created);
       return true;
     };

@@ -59,10 +59,11 @@ class StoryDriver {
 
   void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
                     const ChangeGuard& guard, Callback<StoryRecord> callback);
-  // Like update_and_wait, but raises the new registry's `created_at` to the applied running time, on condition that
-  // this is unchanged. A follow may have been told that the chronicle has no story below that time.
-  void create_registry_after_recovery(const std::string& path, const RecordMutation<StoryRecord>& create,
-                                      const Callback<StoryRecord>& callback);
+  // Applies `create`. After a recovery, it raises a new registry's `created_at` to the applied running time, on
+  // condition that this is unchanged, because a follow may have been told that the chronicle has no story below that
+  // time.
+  void commit_creation(const std::string& path, const RecordMutation<StoryRecord>& create,
+                       const Callback<StoryRecord>& callback);
   // Returns whether the creation of `path` could exceed the quota `story_count` together with the pending creations of
   // all coordinators.
   bool may_exceed_story_count(const std::string& path);

@@ -83,77 +83,96 @@ TEST(StorySetTest, ResumedFollowFailsIfANewerStoryMayHaveHadAPredecessor) {
 }
 
 // A resumed follow of a chronicle in which all changes precede its call. Entries, repeated passes and lookups
-// interleave at random, and the outcome must depend only on the stories' lifetimes.
-TEST(StorySetTest, OutcomeOfAChronicleDoesNotDependOnTheOrderOfReplies) {
+// interleave at random.
+class RandomChronicle {
+ public:
+  explicit RandomChronicle(uint64_t seed) : random_(seed) {
+    for (uint64_t step = 2; step <= 20; step += 2) {
+      const size_t index = random_.draw_integer(0, 2 * stories_.size());
+      const bool is_deletion = index < stories_.size() && stories_[index].is_live();
+      if (!is_deletion) stories_.push_back({make_layout(stories_.size() + 1, fmt::format("c/{}", step), step)});
+      ModelStory& story = is_deletion ? stories_[index] : stories_.back();
+      if (is_deletion) story.deleted_at = make_time(step);
+      entries_.push_back({make_time(step), {story.layout.story.id, story.layout.story.path, {}, is_deletion}});
+    }
+  }
+
+  void run_step() {
+    const uint64_t action = random_.draw_integer(0, 9);
+    if (action < 3) apply_next_entry();
+    for (size_t index = 0; action == 3 && index < applied_count_; ++index)
+      members_.apply_entry(entries_[index].first, entries_[index].second);
+    if (const auto story = action > 3 && action < 7 ? members_.start_lookup() : std::nullopt)
+      lookups_.push_back(*story);
+    if (action >= 7 && !lookups_.empty()) answer_lookup();
+    for (const ModelStory& story : stories_) {
+      const Timestamp created_at = story.layout.story.created_at;
+      if (created_at >= frontier_ || !story.is_live() || story.is_opened) continue;
+      EXPECT_LE(follow_.tracker.get_frontier().timestamp, created_at);
+    }
+  }
+
+  // Returns whether the follow has failed.
+  bool check_outcome() {
+    std::set<std::string> expected_skipped_paths;
+    bool must_fail = false;
+    for (const ModelStory& story : stories_) {
+      EXPECT_EQ(story.is_opened, story.is_live());
+      EXPECT_EQ(members_.find_pending_story(story.layout.story.id), nullptr);
+      if (story.is_live() || story.deleted_at <= follow_.parameters.start.timestamp) continue;
+      expected_skipped_paths.insert(story.layout.story.path);
+      must_fail |= story.deleted_at > follow_.parameters.origin.deleted_through;
+    }
+    EXPECT_EQ(!follow_.errors.empty(), must_fail);
+    EXPECT_EQ(follow_.take_skipped_paths(), expected_skipped_paths);
+    return must_fail;
+  }
+
+ private:
   struct ModelStory {
     StoryLayout layout;
     Timestamp deleted_at = Timestamp::max();
     bool is_opened = false;
+
+    bool is_live() const { return deleted_at == Timestamp::max(); }
   };
-  size_t failure_count = 0;
+
+  void apply_next_entry() {
+    if (applied_count_ == entries_.size()) return;
+    members_.apply_entry(entries_[applied_count_].first, entries_[applied_count_].second);
+    frontier_ = ++applied_count_ < entries_.size() ? entries_[applied_count_].first : make_time(100);
+    members_.advance_frontier(frontier_);
+  }
+
+  void answer_lookup() {
+    std::swap(lookups_[random_.draw_integer(0, lookups_.size() - 1)], lookups_.back());
+    ModelStory& story = stories_.at(lookups_.back().value - 1);
+    lookups_.pop_back();
+    const std::optional<StoryLayout> layout = story.is_live() ? std::optional(story.layout) : std::nullopt;
+    if (!members_.finish_lookup(story.layout.story.id, layout)) return;
+    EXPECT_FALSE(story.is_opened);
+    story.is_opened = true;
+  }
+
+  SeededRandom random_;
+  FollowedSet follow_{
+      {.start = {make_time(random_.draw_integer(0, 21))}, .origin = {make_time(random_.draw_integer(0, 21))}}};
+  MemberTable& members_ = follow_.stories.add_chronicle(make_layout(99, "c/"));
+  std::vector<ModelStory> stories_;
+  std::vector<std::pair<Timestamp, RegistryEntry>> entries_;
+  size_t applied_count_ = 0;
+  Timestamp frontier_;
+  std::vector<StoryId> lookups_;
+};
+
+TEST(StorySetTest, OutcomeOfAChronicleDoesNotDependOnTheOrderOfReplies) {
   constexpr size_t kSeedCount = 2000;
-  for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+  size_t failure_count = 0;
+  for (uint64_t seed = 0; seed < kSeedCount && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    SeededRandom random(seed);
-    std::vector<ModelStory> model;
-    std::vector<std::pair<Timestamp, RegistryEntry>> entries;
-    for (uint64_t step = 2; step <= 20; step += 2) {
-      const size_t index = random.draw_integer(0, 2 * model.size());
-      const bool is_deletion = index < model.size() && model[index].deleted_at == Timestamp::max();
-      if (!is_deletion) model.push_back({make_layout(model.size() + 1, fmt::format("c/{}", step), step)});
-      ModelStory& story = is_deletion ? model[index] : model.back();
-      if (is_deletion) story.deleted_at = make_time(step);
-      entries.emplace_back(make_time(step),
-                           RegistryEntry{story.layout.story.id, story.layout.story.path, {}, is_deletion});
-    }
-    const Timestamp start = make_time(random.draw_integer(0, 21));
-    const Timestamp deleted_through = make_time(random.draw_integer(0, 21));
-    FollowedSet follow({.start = {start}, .origin = {deleted_through}});
-    MemberTable& members = follow.stories.add_chronicle(make_layout(99, "c/"));
-    size_t applied_count = 0;
-    Timestamp frontier;
-    std::vector<StoryId> lookups;
-    for (int step = 0; step < 300; ++step) {
-      const uint64_t action = random.draw_integer(0, 9);
-      if (action < 3 && applied_count < entries.size()) {
-        members.apply_entry(entries[applied_count].first, entries[applied_count].second);
-        frontier = ++applied_count < entries.size() ? entries[applied_count].first : make_time(100);
-        members.advance_frontier(frontier);
-      } else if (action == 3) {
-        for (size_t index = 0; index < applied_count; ++index)
-          members.apply_entry(entries[index].first, entries[index].second);
-      } else if (const std::optional<StoryId> story = action < 7 ? members.start_lookup() : std::nullopt) {
-        lookups.push_back(*story);
-      } else if (!lookups.empty()) {
-        std::swap(lookups[random.draw_integer(0, lookups.size() - 1)], lookups.back());
-        ModelStory& found = model.at(lookups.back().value - 1);
-        lookups.pop_back();
-        const bool is_live = found.deleted_at == Timestamp::max();
-        if (members.finish_lookup(found.layout.story.id, is_live ? std::optional(found.layout) : std::nullopt)) {
-          ASSERT_TRUE(is_live);
-          ASSERT_FALSE(std::exchange(found.is_opened, true));
-        }
-      }
-      for (const ModelStory& story : model) {
-        const bool is_awaited =
-            story.layout.story.created_at < frontier && story.deleted_at == Timestamp::max() && !story.is_opened;
-        if (is_awaited) {
-          ASSERT_LE(follow.tracker.get_frontier().timestamp, story.layout.story.created_at);
-        }
-      }
-    }
-    std::set<std::string> expected_skipped_paths;
-    bool must_fail = false;
-    for (const ModelStory& story : model) {
-      ASSERT_EQ(story.is_opened, story.deleted_at == Timestamp::max());
-      ASSERT_EQ(members.find_pending_story(story.layout.story.id), nullptr);
-      if (story.is_opened || story.deleted_at <= start) continue;
-      expected_skipped_paths.insert(story.layout.story.path);
-      must_fail |= story.deleted_at > deleted_through;
-    }
-    ASSERT_EQ(!follow.errors.empty(), must_fail);
-    ASSERT_EQ(follow.take_skipped_paths(), expected_skipped_paths);
-    failure_count += must_fail ? 1 : 0;
+    RandomChronicle chronicle(seed);
+    for (int step = 0; step < 300; ++step) chronicle.run_step();
+    failure_count += chronicle.check_outcome() ? 1 : 0;
   }
   EXPECT_GT(failure_count, kSeedCount / 10);
   EXPECT_LT(failure_count, kSeedCount - kSeedCount / 10);

@@ -305,6 +305,8 @@ TEST_F(IdFloorTest, ReplayHasNoIdTwiceIfItIsReusedWhileNowIsResolved) {
   set_retention(2s);
   reuse_id();
   set_retention(1h);
+  // A follower that has yet to apply the floor may return "first", after which the replay is EXPIRED.
+  simulator_.run_for(500ms);
   network.heal_all();
   simulator_.run_until([&] { return first_batch.has_value(); });
   ASSERT_TRUE(first_batch.value());
