@@ -15,6 +15,9 @@ constexpr Duration kMaxRequestTimeout = 20s;
 constexpr Duration kLatencyLifetime = 30s;
 // etcd drops a proposal that it forwarded to a failed leader, and reports that only after several seconds.
 constexpr Duration kHedgeDelay = 100ms;  // Per outstanding attempt.
+// A member that has just been the fastest to answer is likely to be as slow again, and hedges would add to its load.
+constexpr Duration kMaxHedgeDelay = 500ms;
+constexpr Duration kReplyLatencyLifetime = 2s;
 // A hedged attempt costs etcd a TLS handshake, so unlimited hedging would keep a slow etcd overloaded indefinitely.
 // A client may start this many at once, and regains kHedgesPerCheck in every kConnectionCheckInterval.
 constexpr size_t kMaxHedgeBurst = 16;
@@ -52,7 +55,9 @@ struct GatewayClient::Request final : RetriedCall::Handler, TransferMonitor {
     if (is_election_probe) return RetryPolicy::kNever;
     if (is_urgent_probe) return client.silence_timeout_.get_timeout(client.runtime_.get_monotonic_time());
     if (is_expensive) return kExpensiveHedgeDelay;
-    return is_authentication() ? kAuthenticationHedgeDelay : kHedgeDelay;
+    if (is_authentication()) return kAuthenticationHedgeDelay;
+    const bool is_recent = client.runtime_.get_monotonic_time() < client.last_reply_time_ + kReplyLatencyLifetime;
+    return std::clamp(is_recent ? client.last_latency_ * 3 / 2 : 0s, kHedgeDelay, kMaxHedgeDelay);
   }
 
   void start_call() {
@@ -240,6 +245,8 @@ Duration GatewayClient::get_request_timeout() const {
 
 void GatewayClient::record_latency(MonotonicTime start_time) {
   const MonotonicTime now = runtime_.get_monotonic_time();
+  last_latency_ = now - start_time;
+  last_reply_time_ = now;
   if (now - start_time < longest_latency_ * 3 / 4 && now < latency_time_ + kLatencyLifetime) return;
   longest_latency_ = now - start_time;
   latency_time_ = now;

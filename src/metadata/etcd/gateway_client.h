@@ -87,6 +87,8 @@ class GatewayClient {
   std::list<Request> expired_request_;
   Duration longest_latency_{};
   MonotonicTime latency_time_;
+  Duration last_latency_{};
+  MonotonicTime last_reply_time_;
   size_t recent_hedge_count_ = 0;
   MonotonicTime next_log_time_;
   MonotonicTime last_success_time_;

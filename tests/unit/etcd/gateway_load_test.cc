@@ -60,6 +60,7 @@ struct FakeMember {
       if (request.find(etcd::kRangeOperation.target) != std::string::npos) pending_reads.push_back(&connection);
       return;
     }
+    ++request_count;
     const json::object range = json::parse(request.substr(request.find('{'))).as_object();
     json::object reply{{"header", {{"revision", "1"}, {"raft_term", std::to_string(term)}}}, {"kvs", json::array()}};
     if (range.contains("range_end")) {
@@ -106,6 +107,7 @@ struct FakeMember {
   std::vector<Connection*> pending_reads;
   bool isolates_new_connections = false;
   std::set<Connection*> isolated_connections;  // They reach a member of the same host name that has no leader.
+  size_t request_count = 0;
   size_t range_request_count = 0;
   size_t visited_key_count = 0;
   size_t password_check_count = 0;
@@ -158,6 +160,23 @@ TEST_F(GatewayLoadTest, RequestsSucceedWhileEveryReplyTakesSevenSeconds) {
   bool has_failed = false;
   store.get_key("key", [&](const Result<std::optional<KeyValue>>& entry) { has_failed = !entry; });
   EXPECT_TRUE(simulator_.run_until([&] { return has_failed; }, 4s));
+}
+
+TEST_F(GatewayLoadTest, RepeatsNoRequestThatIsAsSlowAsThePreviousOne) {
+  MetadataStore& store = start_client();
+  const auto count_attempts = [&] {
+    const size_t previous_count = member_.request_count;
+    read_until_success(store);
+    EXPECT_TRUE(simulator_.run_until([&, count = success_count_] { return success_count_ > count; }));
+    return member_.request_count - previous_count;
+  };
+  simulator_.run_for(2s);
+  member_.reply_delay = 400ms;
+  const size_t first_count = count_attempts();
+  EXPECT_GE(first_count, 4U);
+  EXPECT_EQ(count_attempts(), 1U);
+  simulator_.run_for(3s);
+  EXPECT_EQ(count_attempts(), first_count);
 }
 
 TEST_F(GatewayLoadTest, SlowTransfersOutlastTheTimeoutAndAreRarelyRepeated) {
