@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or set of measurements: the problem, the options, their numbers, and the wrong guesses.
-An entry describes the code of its time. The [manual](../docs/README.md) describes today's.
+An entry describes the code of its time. The [manual](../docs/README.md) describes today's. The developers, testers and reviewers that entries mention are models.
 
 ## Read these first
 
@@ -88,6 +88,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [reads](reads.md): One set of sources per story
 - [verdict-tracker](verdict-tracker.md): One class for the verdict
+- [story-set](story-set.md): One owner of a read's stories, and follows that resume below a cutoff
 - [queries](queries.md): Reads that cost what they return
 - [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
@@ -165,6 +166,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 ## Testing
 
+- [newcomer-test](newcomer-test.md): What stopped a first reader of the manual, and what was untrue in it
 - [ci-phases](ci-phases.md): Concurrent phases and shared caches in CI
 - [simulation](simulation.md): The design of the simulation, and the bugs that it found
 - [fault-testing](fault-testing.md): Recording and checking real clusters
@@ -184,6 +186,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
 - [campaign-start](campaign-start.md): The campaign start at full size
+- [slow-machines](slow-machines.md): How the balancer and the failure detector treat machines whose hosts steal CPU time
 - [where-the-time-goes](where-the-time-goes.md): The time of an event and of a machine at full size, beside the limit
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
 
