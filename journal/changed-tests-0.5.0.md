@@ -11,7 +11,7 @@ The worst come first. Only rows 1 and 2 describe a change of behaviour; the othe
 | # | Where | What is now accepted | Test that would restore it |
 |---|---|---|---|
 | 1 | `test_a_damaged_header_is_reported_and_blocks_no_event` lost its case "emptied" | An empty or zeroed header is [never damage](bugs/spool-false-data-loss.md), even after a flush has synced it. The synced end is lost with it, so a segment that is also cut between frames would be sent without an error. 0.4.0 reported `DATA_LOSS`, which `outages.md` still promises for a truncated file | **Restored.** Flush, empty the header, cut the segment between frames, and expect `DATA_LOSS`. That needs a mark of the first sync outside the header; without one, the manual must state the exception |
-| 2 | `guarantees.md`, fault model; `SlowLookupTest` | A client counts as cut off after 2 s without a reply, although one slow reply was meant to be no cut. The tests that expect no expired event pause the coordinators for 1.5 s; the one with 2.5 s reads another story meanwhile. The sentence also admits events of a deleted story, for which the user manual of 0.4.0 made no exception | `ReturnsNoExpiredEvent` and `MissesNoDeletion` with a pause of 5 s and a longer `timeout`, as expected failures with a known issue until a replay waits for that timeout |
+| 2 | `guarantees.md`, fault model; `SlowLookupTest` | A client counts as cut off after 2 s without a reply, although one slow reply was meant to be no cut. The tests that expect no expired event pause the coordinators for 1.5 s; the one with 2.5 s reads another story meanwhile. The sentence also admits events of a deleted story, for which the user manual of 0.4.0 made no exception | `ReturnsNoExpiredEvent` and `MissesNoDeletion` with a pause of 5 s and a longer `timeout`, as expected failures with a known issue until a replay waits for that timeout. **Restored** since: `SlowLookupTest` pauses for 5 to 8 s |
 | 3 | `HistoryChecker::may_be_dropped_id` | `EXPIRED` for any append with a generated id to a story with a retention, at any age. `record_result` fills in the id that the library generated, so this includes first attempts. 0.4.0 allowed it only for deleted stories | **Restored.** Record whether the caller passed the id. Accept the error only then or for a resend, and only if `may_have_expired` holds for the horizon. A checker test with a first attempt that gets `EXPIRED` |
 | 4 | `LeaseChecker::check_winner` and `check_result` | An incomplete status without its payload or result skips the checks for a winning call, `unchanged_since` and a winner after a finish, also without a loss. Nothing in the checker requires a lease's status to be complete | Match the take by its owner and the finish by its generation, and skip only the comparison of bytes. After the faults heal, list every claim and require `complete` unless data may be lost. **Restored.** |
 | 5 | `EitherAFinishOrAConcurrentTakeSucceedsAfterTheExpiry` lost `finish_count > 0` | Every finish starts after the expiry, so the test passes without a race. Its mutation was deleted too | Move the finish from before the expiry to after it, and require that each side wins some rounds. **Restored.** `...SucceedsAroundTheExpiry` has the race. |
@@ -90,8 +90,8 @@ Most added tests were matched by their names. No change accepts lost data or a w
 | 4 | `UploadCopies.IsRetryableWhileTheHoldersAreDown`, `MergerHandsItsCopiesOverBeforeItIsRemoved` and `DrainingHolderKeepsItsCopyUntilTwoMergersHaveOne`, deleted | Copies that 0.4.0 has left are still used, and `archive-storage.md` promises `UNAVAILABLE` while their holders are down. Only `AnUploadCopyIsTheSourceOfALostObject` covers them | In `PackMigration`, lose the object, and then pause or remove the holders. **Restored** in three tests. A draining holder hands no copy over, but stays until the object has outlasted its grace period or is packed. The last copy of a recent lost object is packed only at the age of `tiers.archive_after`, at most 10 minutes; 0.4.0 uploaded it again at once |
 | 5 | `UploadCopies.AcceptsInterleavedTransfersOfOneFile`, deleted | `transfer_id` still separates the parts of two transfers, and no test sends two | The same requests for a merged file. **Restored** as `AMergerAcceptsInterleavedTransfersOfOneFile` |
 | 6 | `EtcdTest.ReadFailsIfItsReplyIsOlderThanARequiredRevision`, deleted; `SimulatedMetadata` has no stale reads | Reads pass through Raft, which `test_stale_etcd_reads.py` checks. No unit test requires the remaining refusal of an old page of a listing | A `FakeMember` that answers a page from an old revision. **Restored** against a real member, as `PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision` |
-| 7 | `test_writers_follow_the_tick_of_a_keeper` sets `keeper.min_tick` | No real keeper has to raise its tick under load. `TickSelectorTest` has only a model of the costs | Saturate one keeper, and require that `storylog_keeper_tick_seconds` rises |
-| 8 | `check_checkpoint_counts` | Stricter than a2134a22, which had no check. But it skips stories with a retention, where extensions occur, and all seeds with a clock jump | Allow one extension for each claim and half of the retention |
+| 7 | `test_writers_follow_the_tick_of_a_keeper` sets `keeper.min_tick` | No real keeper has to raise its tick under load. `TickSelectorTest` has only a model of the costs | Saturate one keeper, and require that `storylog_keeper_tick_seconds` rises. **Not restored:** that would depend on the machine's speed, and the tick changes no answer |
+| 8 | `check_checkpoint_counts` | Stricter than a2134a22, which had no check. But it skips stories with a retention, where extensions occur, and all seeds with a clock jump | Allow one extension for each claim and half of the retention. **Not restored.** A surplus checkpoint changes no answer |
 | 9 | `test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_any_two_steps` | It lost the control in which a wrong order fails, and restores one copy instead of three. No copy overlaps the conversion of `segments/` | Require that a copy fails if it lacks the replacing pack. Add the conversion as a second case. **Partly restored:** it has the control and restores three copies, but no copy overlaps the conversion |
 | 10 | `OutdatedCacheTest.ShortenedRetentionApplies` | It waits 6 s instead of 5 s. That is within the manual's 2 s, and it now also checks the coordinator's cutoff | None is needed, if the step to 6 s was only the timer's phase. With 5 s it fails, but that is only 1 s after the retention, so it keeps the manual's limit |
 
@@ -145,20 +145,20 @@ Someone other than its author read each of the first three changes.
 | `AFastClaimAndASlowActivationNeedOneEpoch` is no longer an expected failure | Stricter |
 | `FailoverLatencyTest.LeaderThatOnlyClientsReach` allows 150 ms instead of 230 | Stricter |
 | `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Reviewed. It still fails unless a listing outlives its first revision, and then requires every key at one revision |
-| `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Not reviewed. Two seeds may have 2-2.5% |
-| The bound on a split story's registrations is four times higher | Not reviewed. The slots are shorter |
+| `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Reviewed. Looser for a single seed, since two may have 2-2.5%. It has 16 seeds instead of four, and a mean of 1.1% that no earlier limit implied. It concerns a model's delays, not answers |
+| The bound on a split story's registrations is four times higher | Reviewed. The bound is still one registration for each shard and slot, and the limit of 30 ms on the latency is the same |
 | `test_handled_interrupt_shortens_no_later_close` and `test_sigint_bounds_the_close_of_an_asyncio_writer` have no expected failures | Stricter. The first has one more case, and its former expected failure waits 3 s like the others |
-| `test_follow_resumes_below_events_that_had_expired_before_it_began` is no expected failure, and sets the retention when it creates the story | Not reviewed. A retention that was changed within the running time's last step before the follow counts as changed after it, which a slow run would have hit. It now also requires the skipped story |
-| `KnownIssueMakeCursorLacksTheDefaultStart` became `CursorOfAnEventKeepsTheDefaultStart` and `CursorOfATimeIsAnExplicitStart` | Not reviewed. It made its cursor from a time alone, which cannot carry a follow's origin. The second test has its steps, and expects `EXPIRED` |
+| `test_follow_resumes_below_events_that_had_expired_before_it_began` is no expected failure, and sets the retention when it creates the story | Reviewed. The fixed bug is still covered, but only for a retention that precedes the follow by a step. A retention that was changed within the running time's last step before the follow counts as changed after it, which a slow run would have hit. It now also requires the skipped story |
+| `KnownIssueMakeCursorLacksTheDefaultStart` became `CursorOfAnEventKeepsTheDefaultStart` and `CursorOfATimeIsAnExplicitStart` | Reviewed. The first test requires the exact events. The old test's case remains an error, and never a shorter answer. It made its cursor from a time alone, which cannot carry a follow's origin. The second test has its steps, and expects `EXPIRED` |
 | The expected failures of a follow's lost chronicle, a chronicle's open start, and a removed shard without etcd are ordinary tests | Stricter. They also read a recreated story, use asyncio, and replay the appended events |
-| `ReplayHasNoIdTwiceIfItIsReusedWhileNowIsResolved` lets the followers apply the id floor before it heals the links | Not reviewed. The assertions are the same. The keepers' watch of the nodes changed its schedule to one in which the replay returns the first event and is then `EXPIRED`, as documented. That happened in 1 of 300 schedules before the watch, 2 of 100 with it, and 0 of 300 with the wait |
-| The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
-| `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
-| The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |
+| `ReplayHasNoIdTwiceIfItIsReusedWhileNowIsResolved` lets the followers apply the id floor before it heals the links | Reviewed. The wait removed the race with a follower. **Restored** as `ReplayHasNoIdTwiceIfAFollowerMayLackTheFloor`, which has the old timing and accepts exactly the two documented outcomes. The keepers' watch of the nodes changed its schedule to one in which the replay returns the first event and is then `EXPIRED`, as documented. That happened in 1 of 300 schedules before the watch, 2 of 100 with it, and 0 of 300 with the wait |
+| The test of `archive verify` without packs waits until the mirror has their publication | Reviewed. The wait precedes the damage, and the assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
+| `ClosedLoopDistributionTest` does not run with ASan | Reviewed. The release build still checks the limits. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
+| The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Reviewed: looser. It failed once with `incomplete`, probably because its mirror preceded the publication. **Restored:** it waits for the mirror, and requires `DATA_LOSS` |
 | `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Reviewed. The assertions are the same. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
 | `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Stricter. The take must win during the outage |
-| `test_cluster_version.py` passes the program to run as an argument | The assertions are the same |
-| `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Not reviewed. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
+| `test_cluster_version.py` passes the program to run as an argument | Reviewed. The assertions are the same |
+| `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Reviewed. It follows the design, and an exact value replaces a tolerance. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
 | `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Reviewed. Stricter: it also requires that another story stays live |
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Reviewed. It adds a setting |
@@ -166,28 +166,28 @@ Someone other than its author read each of the first three changes.
 | `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
 | `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Reviewed. The limits on keys and requests are the same. The pause must exceed the 20 s after which a page of a large listing now times out |
 | Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Reviewed. They add checks, each payload is still unique, and the list of tools is still compared exactly |
-| The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Not reviewed. The assertions are the same. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
+| The keeper that `TickSelectorTest` models takes 20 µs a request and 10 µs an event, instead of 24 and 6 | Reviewed: looser than this row first said. The step to an overload may take 600 ms instead of 100 ms, since the selector now waits 200 ms to ignore a burst, and the ramp ends at 210 events/s for each writer instead of 225. Both tests are newer than 0.4.0. [Measured changes of level](steady-path-limits.md) refuted the earlier ratio |
 | `RequestsDoNotGrowWithTheHistory` allows a backup one more listing of the location per 1,000 stored objects | Reviewed: looser, but only in request counts. [Without them](outdated-mirrors-and-backups.md#a-backups-old-subtrees) a backup can lack a pack. All other counts must still be equal |
 | `MixedHistoryTest` replaces `UnionOfAnEarlierReleaseRevivesAbandonedEventsOnlyWithConsent` | Reviewed. Stricter: the abandoned events no longer return |
 | `RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies` has a current cluster record | Reviewed. The assertions are the same. Without the record, its archive counts as an earlier release's, where neither copy is used |
 | The expected failures of a full archive and of a lost object's acceptance are ordinary tests | Reviewed. The second names the object |
 | The history benchmark allows a second backup five requests per story, and counts its listing of the location apart | Reviewed: looser, but only in request counts. See [the reasons](outdated-mirrors-and-backups.md#requests-of-the-offline-commands) |
-| `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Not reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
+| `ZoneChecksTest` and the simulated clusters with zones set `etcd.zones` | Reviewed. `zone` now requires it. The assertions are the same, and a new test has unknown zones |
 | The simulation's `degrade_link` also limits rates, and `slow_all_links` is new | Reviewed. No fault or check is removed. The earlier link faults have five of seven draws |
 | `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
 | `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
-| `struct_samples.txt` has the new names of five fields and one struct | The field numbers and the encoded samples are the same, and no format stores names |
+| `struct_samples.txt` has the new names of five fields and one struct | Reviewed. The field numbers and the encoded samples are the same, and no format stores names |
 
 **The simulation runner's CPU limit with AddressSanitizer** is 1,200 s instead of 120. Seed 8 passes after 21 s without a sanitizer, with a flat profile, and exceeded the limit with one.
-The limit of other builds, the seeds and the checks are unchanged. Why that seed needs ten times the work of its neighbors was not traced. Not reviewed.
+The limit of other builds, the seeds and the checks are unchanged. Why that seed needs ten times the work of its neighbors was not traced. Reviewed: the limit only detects a hang, and the release build keeps it.
 
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
-test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.
+test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Reviewed: the sync precedes the fault, and the append whose fsync fails follows it.
 
 **`test_mcp_server.py`** limits every reply to 65,536 bytes instead of 70,000, and expects the new tool `get_list_page`. `test_size_limit_includes_skipped_stories` is no longer expected to fail, and also checks
-the pages of events, rows and skipped stories. Not reviewed.
+the pages of events, rows and skipped stories. Reviewed: stricter.
 
 **`ClaimMigrationTest.LeaseOfALongClaimOutlastsItsExpiredTake`** now also sets `RunningTime::legacy_end`, as a real upgrade does. Without it, a [full load](bugs/full-load-ends-paused-lease.md) cannot tell an
-ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Not reviewed.
+ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Reviewed: as strict.
 
 **`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.

@@ -315,6 +315,29 @@ TEST_F(IdFloorTest, ReplayHasNoIdTwiceIfItIsReusedWhileNowIsResolved) {
   EXPECT_THAT(payloads_, ElementsAre("second"));
 }
 
+TEST_F(IdFloorTest, ReplayHasNoIdTwiceIfAFollowerMayLackTheFloor) {
+  start_cluster();
+  store_event("reused", "first");
+  Session& session = make_cut_off_session();
+  SimulatedNetwork& network = simulator_.get_network();
+  network.heal_all();
+  reader_.emplace(session, std::vector<std::string>{kStoryPath}, ReplayOptions{.timeout = 1min});
+  for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) network.cut_link("reader", keeper);
+  std::optional<Result<EventBatch>> first_batch;
+  reader_.value().read_batch([&](Result<EventBatch> batch) { first_batch = std::move(batch); });
+  simulator_.run_for(500ms);
+  set_retention(2s);
+  reuse_id();
+  set_retention(1h);
+  network.heal_all();
+  simulator_.run_until([&] { return first_batch.has_value(); });
+  ASSERT_TRUE(first_batch.value());
+  for (const Event& event : first_batch.value()->events) payloads_.emplace_back(event.payload);
+  const Result<void> result = first_batch.value()->verdict ? Result<void>() : read_events();
+  EXPECT_TRUE(result || result.error().code == ErrorCode::kExpired);
+  EXPECT_THAT(payloads_, ElementsAre(result ? "second" : "first"));
+}
+
 TEST_F(IdFloorTest, ExplicitStartBelowTheFloorIsExpiredIfTheLayoutIsOutdated) {
   start_cluster();
   const Timestamp start = store_event("reused", "first");
