@@ -2,8 +2,11 @@
 
 #include <lz4.h>
 
+#include <array>
+
 #include "core/bytes.h"
 #include "core/format.h"
+#include "core/units.h"
 
 namespace storylog {
 namespace {
@@ -14,6 +17,20 @@ struct BlockHeader {
 };
 
 }  // namespace
+
+void append_compressed_blocks(std::string& blocks, std::string_view content) {
+  constexpr size_t kMaxBlockBytes = 63 * kKiB;
+  std::array<char, LZ4_COMPRESSBOUND(kMaxBlockBytes)> buffer;
+  for (size_t block_count = (content.size() + kMaxBlockBytes - 1) / kMaxBlockBytes; block_count > 0; --block_count) {
+    const std::string_view block = content.substr(0, content.size() / block_count);
+    const size_t size =
+        LZ4_compress_default(block.data(), buffer.data(), static_cast<int>(block.size()), buffer.size());
+    const std::string_view stored = size < block.size() ? std::string_view(buffer.data(), size) : block;
+    blocks.append(view_bytes(static_cast<uint16_t>(block.size())));
+    blocks.append(view_bytes(static_cast<uint16_t>(stored.size()))).append(stored);
+    content.remove_prefix(block.size());
+  }
+}
 
 Result<std::vector<BlockBoundary>> list_block_boundaries(std::string_view blocks, uint32_t max_content_bytes) {
   std::vector<BlockBoundary> boundaries(1);

@@ -1,4 +1,4 @@
-// The compressed form of the log entries of releases before 0.3.0: a concatenation of independent blocks.
+// The compressed form of compacted log entries, and of those of releases before 0.3.0: a concatenation of independent blocks.
 //
 //   uint16 content size | uint16 stored size | an LZ4 block, or the content itself if the two sizes are equal
 //
@@ -20,6 +20,8 @@ struct BlockBoundary {
   uint32_t content_offset = 0;
   uint32_t stored_offset = 0;
 };
+
+void append_compressed_blocks(std::string& blocks, std::string_view content);
 
 // Returns the start of each block and the end of the last, or kInvalidArgument if the last is truncated or the
 // content exceeds `max_content_bytes`. Safe on untrusted input.

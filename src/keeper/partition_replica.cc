@@ -3,6 +3,7 @@
 #include "client/session.h"
 #include "core/coverage.h"
 #include "core/names.h"
+#include "keeper/state/entry_compaction.h"
 
 namespace storylog::keeper {
 
@@ -73,6 +74,14 @@ void PartitionReplica::handle_route_change() {
   reader_.set_epoch(get_route().epoch);
   feed_index_.set_epoch(get_route().epoch);
   if (!get_route().keepers.empty()) partition_.keeper.session.update_route(get_route());
+}
+
+EntryContent PartitionReplica::compact_entry(const LogEntry& entry, RetainedEvents& retained) const {
+  return keeper::compact_entry(partition_.state, entry, retained);
+}
+
+bool PartitionReplica::needs_compaction(const RetainedEvents& retained) const {
+  return keeper::needs_compaction(partition_.state, retained);
 }
 
 void PartitionReplica::abandon_requests() {

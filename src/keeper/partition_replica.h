@@ -28,6 +28,8 @@ class PartitionReplica final : public StateMachine {
   EntryContent take_entry_content() override { return leadership_->proposer.take_entry_content(); }
   EntryContent make_loss_content() const override;
   void handle_route_change() override;
+  EntryContent compact_entry(const LogEntry& entry, RetainedEvents& retained) const override;
+  bool needs_compaction(const RetainedEvents& retained) const override;
 
   // Returns null unless this replica leads the partition, and accepts the dictionary that `request` names.
   SharedDictionary find_dictionary(const AppendRequest& request) const;

@@ -152,7 +152,7 @@ void Replica::run_maintenance() {
   if (held_index != state_.durable_index) {
     state_.context.wal.wait_for_sync(scope_.bind([this, held_index] { state_.durable_index = held_index; }));
   }
-  relocation_.relocate_entries();
+  compaction_.run_maintenance();
   commit_mark_writer_.write_mark_if_due();
   // No assignment announces that a loss was accepted or repaired.
   if (!check_intact() || get_unrepaired_epoch()) state_.key.invalidate_version();

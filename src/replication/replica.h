@@ -7,7 +7,7 @@
 #include "replication/failover/reconfiguration.h"
 #include "replication/follower.h"
 #include "replication/log/commit_mark_writer.h"
-#include "replication/log/log_relocation.h"
+#include "replication/log/log_compaction.h"
 #include "replication/replication_service.h"
 
 namespace storylog {
@@ -79,7 +79,6 @@ class Replica final : public ReplicatedLog {
   ReplicaState state_;
   Follower follower_;
   CatchUp catch_up_;
-  LogRelocation relocation_{state_};
   CommitMarkWriter commit_mark_writer_{state_};
   FailureDetector failure_detector_;
   std::unique_ptr<Leader> leader_;  // Of an activated epoch.
@@ -98,6 +97,7 @@ class Replica final : public ReplicatedLog {
   std::unique_ptr<Timer> suspicion_timer_ = state_.context.node.runtime.create_timer();
   CallbackScope scope_;
   StateMachine& state_machine_;
+  LogCompaction compaction_{state_, state_machine_};
 };
 
 }  // namespace storylog

@@ -3,8 +3,8 @@
 // Invariants of the log. Reconfiguration states how a change of leader preserves them.
 // - An entry commits once two members of the active epoch have synced it. Members are on different machines, so an
 //   acknowledged event survives the loss of any one.
-// - A committed entry never changes, and its index is never reused. Any replica may therefore serve it, or copy it
-//   from any other, without asking the leader.
+// - A committed entry never changes, except by a compaction, and its index is never reused. Any replica may therefore
+//   serve it, or copy it from any other, without asking the leader.
 // - Every replica applies the same entries in index order, and their clocks never decrease. The state machine derives
 //   its closed times from the applied clock alone, so a replica that lags is late but never wrong.
 // - No follower accepts a clock more than the maximum offset ahead of its own, so one wrong clock cannot close the
@@ -21,13 +21,16 @@
 
 namespace storylog {
 
+struct RetainedEvents;
+
 constexpr size_t kMaxEntryBytes = 16 * kMiB;
 
 struct EntryContent {
   SharedBytes payload;  // Opaque to replication. May be empty.
   // The payload holds the whole state after all earlier entries, so a replica can start from this entry.
   bool is_snapshot = false;
-  // Only in entries of releases before 0.3.0: the payload as compressed blocks, which are stored and sent instead.
+  // Only in compacted entries and those of releases before 0.3.0: the payload as compressed blocks, which are stored
+  // and sent instead.
   SharedBytes compressed_payload;
 
   bool is_compressed() const { return !compressed_payload.empty(); }
@@ -79,6 +82,15 @@ class StateMachine {
   virtual EntryContent make_loss_content() const = 0;
 
   virtual void handle_route_change() = 0;
+
+  // Returns the content of an applied entry without its published events, and adds the others to `retained`. Their
+  // PayloadRanges stay valid. A replica may apply any mix of original and compacted entries, and then only learns
+  // earlier that those events are published.
+  virtual EntryContent compact_entry(const LogEntry& entry, RetainedEvents& /*retained*/) const {
+    return entry.content;
+  }
+  // Returns whether the entries that have `retained` should be compacted again.
+  virtual bool needs_compaction(const RetainedEvents& /*retained*/) const { return false; }
 };
 
 // One keeper's replica of a partition's log. The leader adds an entry at least every few tens of milliseconds.

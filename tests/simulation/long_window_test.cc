@@ -260,8 +260,7 @@ TEST_F(LongWindowTest, FutureEventOfADeletedStoryIsErased) {
   }
 }
 
-// See journal/bugs/later-event-before-deletion.md.
-TEST_F(LongWindowTest, KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheErasure) {
+TEST_F(LongWindowTest, LaterEventBeforeTwoDeletionsDoesNotDelayTheErasure) {
   constexpr std::string_view kPayload = "a secret payload";
   const PartitionId partition = create_story(kStory, 1h).shards.front().partition;
   const std::array stories = {create_story_in_partition(partition, 1h), create_story_in_partition(partition, 1h)};
@@ -269,18 +268,102 @@ TEST_F(LongWindowTest, KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheEras
   ASSERT_TRUE(append_event(kStory));
   for (const StoryDescriptor& story : stories) call_coordinator(DeleteStoryRequest{story.path, story.id});
   simulator_.run_for(5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_files_with(kPayload), IsEmpty()), "list_files_with");
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
 }
 
-// See journal/bugs/long-window-retains-log.md.
-TEST_F(LongWindowTest, KnownIssueEarlierEventRetainsNoMergedEventsOfOtherChronicles) {
+TEST_F(LongWindowTest, EarlierEventRetainsNoMergedEventsOfOtherChronicles) {
   constexpr std::string_view kPayload = "a merged payload";
   create_story(kStory, 1h);
   ASSERT_TRUE(append_event(kStory));
   for (const auto& [partition, story] : create_story_in_each_partition())
     ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
   simulator_.run_for(3min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_files_with(kPayload), IsEmpty()), "list_files_with");
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+}
+
+TEST_F(LongWindowTest, StoryThatIsDeletedAfterACompactionIsErased) {
+  constexpr std::string_view kPayload = "a secret payload";
+  const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 1h);
+  ASSERT_TRUE(append_event(kStory, {.operation_id = "kept", .payload = std::string(1000, 'x')}));
+  ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  simulator_.run_for(10min);
+  ASSERT_THAT(list_files_with(kPayload), testing::SizeIs(3));
+  call_coordinator(DeleteStoryRequest{story.path, story.id});
+  simulator_.run_for(3min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+  EXPECT_THAT(*replay_ids({}), ElementsAre("kept"));
+}
+
+TEST_F(LongWindowTest, EarlierEventRetainsNoMergedEventsOfAShorterLongWindow) {
+  constexpr std::string_view kPayload = "a merged payload";
+  const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 4min);
+  ASSERT_TRUE(append_event(kStory));
+  ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  simulator_.run_for(3min);
+  ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+  simulator_.run_for(4min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+}
+
+// Most entries have events of a busy story, and then an event of a story with a long window.
+class CompactedLogTest : public LongWindowTest {
+ protected:
+  static constexpr int kRoundCount = 200;
+  static constexpr size_t kBusyPayloadBytes = 100 * kKiB;
+
+  void SetUp() override {
+    busy_path_ = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 15ms).path;
+    StoryWriter busy_writer(session_, busy_path_, {});
+    StoryWriter late_writer(session_, kStory, {});
+    std::ranges::generate(busy_payload_, [this] { return session_.get_runtime().generate_random(); });
+    const auto expect_success = [](const AppendResult& result) { EXPECT_TRUE(result); };
+    for (int round = 0; round < kRoundCount; ++round, simulator_.run_for(500ms)) {
+      const std::string& id = ids_.emplace_back(std::to_string(round));
+      busy_writer.append_event({.operation_id = id, .payload = busy_payload_}, expect_success);
+      late_writer.append_event({.operation_id = id}, expect_success);
+    }
+    simulator_.run_for(3min);
+  }
+
+  void expect_all_events() {
+    EXPECT_EQ(*replay_ids({}), ids_);
+    for (const std::string& id : ids_) {
+      EXPECT_TRUE(append_event(kStory, {.operation_id = id})->duplicate) << id;
+      EXPECT_TRUE(append_event(busy_path_, {.operation_id = id, .payload = busy_payload_})->duplicate) << id;
+    }
+  }
+
+  std::string busy_path_;
+  std::string busy_payload_ = std::string(kBusyPayloadBytes, '\0');
+  std::vector<std::string> ids_;
+};
+
+TEST_F(CompactedLogTest, TakesAFractionOfTheDiskSpace) {
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    size_t size_bytes = 0;
+    for (const auto& [path, content] : cluster_.get_host(name).machine.get_disk().take_snapshot().files)
+      size_bytes += content.size() - std::ranges::count(content, '\0');  // Preallocated files do not count.
+    EXPECT_LT(size_bytes, kRoundCount * kBusyPayloadBytes / 10) << name;
+  }
+  expect_all_events();
+}
+
+TEST_F(CompactedLogTest, SurvivesAPowerLossOfAllKeepers) {
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) cluster_.get_host(name).machine.cut_power();
+  simulator_.run_for(10s);
+  expect_all_events();
+  simulator_.run_for(3min);
+  expect_all_events();
+}
+
+TEST_F(CompactedLogTest, RestoresEveryDiskInTurn) {
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    cluster_.get_host(name).machine.cut_power();
+    cluster_.get_host(name).machine.get_disk().wipe();
+    simulator_.run_for(30s);
+    ASSERT_THAT(operator_.fetch_problems(), IsEmpty());
+  }
+  expect_all_events();
 }
 
 }  // namespace

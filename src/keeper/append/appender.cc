@@ -145,18 +145,6 @@ uint64_t Appender::get_last_sequence(const StreamKey& key) const {
   return 0;
 }
 
-void Appender::separate_late_events(const AppendCall& call, const ShardRecord& shard) {
-  if (2 * shard.story.get_open_duration() <= Proposer::kMaxExtraRetention) return;
-  const Timestamp partition_clock = partition_.log.advance_clock();
-  Timestamp highest_timestamp;
-  for (const EventView event : EventRecords(call.records.view())) {
-    const Timestamp timestamp = event.timestamp == kUnstamped ? partition_clock : event.timestamp;
-    if (timestamp <= proposer_.get_max_supplied_timestamp(shard, partition_clock))
-      highest_timestamp = std::max(highest_timestamp, timestamp);
-  }
-  proposer_.separate_late_event(shard, highest_timestamp);
-}
-
 void Appender::process_append(AppendCall call) {
   const StoredShard* shard = require_open_shard(call);
   if (shard == nullptr) return;
@@ -169,7 +157,6 @@ void Appender::process_append(AppendCall call) {
 
   CheckedAppend append(std::move(call));
   if (auto valid = append.validate_events(*shard); !valid) return append.get_call().responder.send_error(valid.error());
-  separate_late_events(append.get_call(), shard->record);
   const IdStep step = append.start_id_check(*shard);
   if (is_behind_held_append || step != IdStep::kDone || find_expirable_original(append, *shard) ||
       try_finish_append(append, *shard, partition_.log.advance_clock()) > 0ns) {

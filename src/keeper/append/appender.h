@@ -75,7 +75,6 @@ class Appender final : public AppendSink {
 
   // Refuses the new events if the story may store no more.
   void check_storage(const CheckedAppend& append, const StoredShard& shard, EventRefusals& refusals) const;
-  void separate_late_events(const AppendCall& call, const ShardRecord& shard);
   // See AppendReply::max_event_count.
   uint64_t get_max_event_count(const StoredShard& shard) const;
   uint64_t get_last_sequence(const StreamKey& key) const;

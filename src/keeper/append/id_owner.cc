@@ -61,7 +61,6 @@ void IdOwner::register_ids(RegisterIdsRequest request, Responder<RegisterIdsRepl
   Call call{std::move(request), std::move(responder)};
   const StoredShard* owner = require_open_owner(call);
   if (owner == nullptr) return;
-  proposer_.separate_late_event(owner->record, call.request.range.end);
   const auto fingerprints = load_array<IdFingerprint>(call.request.fingerprints);
   partition_.keeper.tick_selector.count_registration(fingerprints.size());
   call.check.reserve_ids(fingerprints.size());

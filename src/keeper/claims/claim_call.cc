@@ -287,7 +287,6 @@ void ClaimCall::handle_condition(const ConditionCheck::Outcome& outcome) {
 void ClaimCall::store_take(const ClaimDecision& decision) {
   const StoredShard& shard = store_.get_shard();
   ClaimEventWriter& writer = store_.get_writer();
-  writer.prepare_entry();
   for (const ClaimRecord& revoked : decision.revoked) store_.store_checkpoint(revoked);
   const ClaimRecord* current = store_.find_record(request_.claim_id);
   const ClaimSummary& summary = store_.get_summary();
@@ -319,7 +318,6 @@ void ClaimCall::store_update() {
   const ClaimRecord current = *store_.find_record(request_.claim_id);
   const bool is_finish = request_.action == ClaimAction::kFinish;
   ClaimEventWriter& writer = store_.get_writer();
-  writer.prepare_entry();
   if (is_finish) {
     if (const IdRecord* original = ids_.value().find_original(shard, kFinishIdIndex))
       return fail_call(make_conflict_error(format_finish_id(current.id), "of the story"), original->timestamp);
@@ -345,7 +343,6 @@ void ClaimCall::store_confirmation() {
                             : store_.get_table().plan_admission(request_.pool, request_.pool_limit, request_.claim_id,
                                                                 store_.read_clocks());
   if (!revoked_members) return finish_call(ClaimVerdict::kPoolFull);
-  store_.get_writer().prepare_entry();
   for (const ClaimRecord& revoked : *revoked_members) store_.store_checkpoint(revoked);
   const ClaimTime time = store_.allocate_stamp();
   store_.store_event(make_confirmation_event(pending_record_, time),

@@ -2,11 +2,6 @@
 
 namespace storylog::keeper {
 
-void ClaimEventWriter::prepare_entry() {
-  const ShardRecord& record = leader_.partition.state.find_open_shard(shard_)->record;
-  leader_.proposer.separate_late_event(record, leader_.partition.log.advance_clock());
-}
-
 std::string ClaimEventWriter::generate_id(Timestamp stamp) {
   const HashRange hash_range = leader_.proposer.find_shard(shard_)->shard.hash_range;
   if (!writer_) {

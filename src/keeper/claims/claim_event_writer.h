@@ -21,8 +21,6 @@ class ClaimEventWriter {
  public:
   ClaimEventWriter(const ClaimLeader& leader, ShardId shard) : leader_(leader), shard_(shard) {}
 
-  // Required before the first of the stamps that must share an entry.
-  void prepare_entry();
   // Each stamp must be passed to one of the next methods before any other call of the Proposer.
   Timestamp allocate_stamp() { return leader_.proposer.allocate_stamp(); }
   // Returns an id in the shard's hash range that no event has.

@@ -59,7 +59,6 @@ void ClaimMigration::select_batch(const StoredShard& shard) {
 
 // If another event has a claim's finish id, the finished claim stays in the table.
 void ClaimMigration::store_batch(const StoredShard& shard) {
-  writer_.prepare_entry();
   if (finish_ids_) finish_ids_->log_id_floor(shard, leader_.proposer);
   size_t finish_index = 0;
   for (ClaimRecord& record : std::exchange(batch_, {})) {

@@ -252,7 +252,6 @@ void ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) 
   if (state_ != State::kReady || !can_allocate_stamp()) return;
   for (ClaimRecord& record :
        table_.list_endangered_leases(retention, cutoff, read_clocks(), summary_.is_lease_clock_stopped)) {
-    writer_.prepare_entry();
     const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
     store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
     leader_.proposer.request_entry();

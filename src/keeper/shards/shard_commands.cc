@@ -332,7 +332,6 @@ Result<DescribeShardReply> ShardCommands::execute_request(const EndShardRequest&
     record->successors.clear();
     record->end_at(partition_.log.advance_clock(), ShardState::kEnded);
     proposer_.update_shard(*record);
-    proposer_.release_late_events(*record);
   }
   return DescribeShardReply{.description = describe_shard(*record)};
 }
@@ -344,7 +343,6 @@ void ShardCommands::trim_shard(ShardId shard, const StoryWatermark& watermark) {
     std::ignore = execute_request(EndShardRequest{partition_.id, shard});
   }
   if (!current_record->has_unpublished_events()) return;
-  if (watermark.is_deleted) proposer_.release_late_events(*current_record);
   ShardRecord record = *current_record;
   // The open part of the shard's own lost range is published long after the loss, and lacks no claim.
   const bool is_own_loss = record.shard.hash_range == HashRange() && record.predecessors.empty() &&

@@ -1,5 +1,6 @@
 #include "keeper/state/logged_trim_points.h"
 
+#include "core/compressed_blocks.h"
 #include "core/serialization.h"
 #include "keeper/state/entry_format.h"
 #include "runtime/files.h"
@@ -36,8 +37,12 @@ std::map<StoryId, Timestamp> read_logged_trim_points(FileSystem& file_system, co
     if (!scan || scan->records.empty()) continue;
     read_bytes += content->size();
     for (const auto& [record, payload_offset] : scan->records) {
-      if (record.encoding == WalEncoding::kPlain)
-        add_trim_points(std::string_view(*content).substr(payload_offset, record.payload_size), trim_points);
+      const std::string_view stored = std::string_view(*content).substr(payload_offset, record.payload_size);
+      if (record.encoding == WalEncoding::kPlain) {
+        add_trim_points(stored, trim_points);
+      } else if (const Result<std::string> payload = decompress_blocks(stored, kMaxEntryBytes)) {
+        add_trim_points(*payload, trim_points);
+      }
     }
   }
   return trim_points;

@@ -90,7 +90,7 @@ Result<void> PartitionState::restore_snapshot(const LogEntry& entry, ShardObserv
 }
 
 void PartitionState::track_snapshot(const LogEntry& entry) {
-  constexpr size_t kMaxSnapshotCount = 256;  // Two a minute, for twice the longest acceptance window.
+  constexpr size_t kMaxSnapshotCount = 256;
   if (snapshots_.size() == kMaxSnapshotCount) {
     // Dropping the one that leaves the shortest gap keeps them spread over the whole untrimmed log, so that a backlog
     // is freed in steps even if it never ends.
@@ -180,6 +180,10 @@ Result<void> PartitionState::apply_section(const LogEntry& entry, const EntrySec
     case SectionType::kDictionary:
       dictionaries_.add_dictionary(section.shard, section.body, entry.index);
       return {};
+    case SectionType::kErasedEvents:
+    case SectionType::kErasedDictionary:
+      apply_erased_section(shard->second, section, observer);
+      return {};
     case SectionType::kShardRemoval:
       remove_shard(shard->second);
       return {};
@@ -236,7 +240,25 @@ Result<void> PartitionState::apply_events(StoredShard& shard, const LogEntry& en
   index_bytes_ += shard.index.get_memory_bytes() + new_events_.size() * IdTable::kBytesPerEntry;
   if (!was_unpublished && shard.record.has_unpublished_events()) unpublished_shards_.insert(shard.record.shard.id);
   observer.handle_new_events(shard.record.shard.id, new_events_);
+  if (shard.published_through > shard.record.trimmed_through) skip_published_events(shard, observer);
   return {};
+}
+
+void PartitionState::apply_erased_section(StoredShard& shard, const EntrySection& section, ShardObserver& observer) {
+  STORYLOG_COVER("keeper.erased_section_applied");
+  if (section.type == SectionType::kErasedEvents)
+    shard.record.highest_timestamp = std::max(shard.record.highest_timestamp, section.first_stamp - 1ns);
+  shard.published_through = std::max(shard.published_through, section.first_stamp);
+  skip_published_events(shard, observer);
+}
+
+// As after a skip to a snapshot, the replica is ahead of the logged trim point, and lacks ids below its own.
+void PartitionState::skip_published_events(StoredShard& shard, ShardObserver& observer) {
+  ShardRecord record = shard.record;
+  record.trim_through(shard.published_through);
+  apply_shard_record(std::move(record), observer);
+  shard.ids->skip_trimmed_ids();
+  observer.handle_shard_change(shard.record.shard.id);
 }
 
 Result<void> PartitionState::apply_imported_ids(StoredShard& shard, std::string_view ids) {

@@ -20,6 +20,7 @@ struct StoredShard {
   EventIndex index;
   StoryIds* ids = nullptr;
   OpenEventTotals open_events;
+  Timestamp published_through;  // According to the applied sections that a compaction has erased.
 };
 
 // Called while an entry is being applied, so it must not read the PartitionState or call the log.
@@ -28,7 +29,7 @@ class ShardObserver {
   virtual ~ShardObserver() = default;
 
   virtual void handle_new_events(ShardId shard, std::span<const IndexEntry> events) = 0;
-  // The shard has ended or was suspended, or its window was widened.
+  // The shard has ended or was suspended, its window was widened, or some of its new events were erased.
   virtual void handle_shard_change(ShardId shard) = 0;
 };
 
@@ -99,6 +100,8 @@ class PartitionState {
   void apply_shard_record(ShardRecord record, ShardObserver& observer);
   Result<void> apply_events(StoredShard& shard, const LogEntry& entry, const EntrySection& section,
                             ShardObserver& observer);
+  void apply_erased_section(StoredShard& shard, const EntrySection& section, ShardObserver& observer);
+  void skip_published_events(StoredShard& shard, ShardObserver& observer);
   Result<void> apply_imported_ids(StoredShard& shard, std::string_view ids);
   Result<void> apply_registration(StoredShard& shard, std::string_view body);
   void remove_shard(StoredShard& shard);

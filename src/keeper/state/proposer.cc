@@ -184,8 +184,12 @@ bool Proposer::is_snapshot_due(Timestamp now) const {
   if (bytes_since_snapshot_ >= std::max(options_.snapshot_interval_bytes, kMinLogBytesPerSnapshotByte * table_bytes_)) {
     return true;
   }
-  // While nothing is published, periodic snapshots would only make the log grow.
-  return now - last_snapshot_time_ >= options_.snapshot_interval && !state_.has_untrimmed_snapshot();
+  if (!state_.has_untrimmed_snapshot()) return now - last_snapshot_time_ >= options_.snapshot_interval;
+  // A steady story with a long window is trimmed in these steps. While nothing is published, they at most double the
+  // size of the log.
+  constexpr int kUntrimmedIntervalFactor = 6;
+  return now - last_snapshot_time_ >= kUntrimmedIntervalFactor * options_.snapshot_interval &&
+         bytes_since_snapshot_ >= table_bytes_;
 }
 
 void Proposer::remove_expired_shards(Timestamp now) {
@@ -204,38 +208,6 @@ void Proposer::remove_expired_shards(Timestamp now) {
   });
 }
 
-void Proposer::separate_late_event(const ShardRecord& shard, Timestamp timestamp) {
-  const Timestamp closing_clock = compute_closing_clock(timestamp, shard.story.get_open_duration());
-  auto& [highest, second_highest] = separated_events_;
-  if (highest.closing_clock < second_highest.closing_clock) std::swap(highest, second_highest);
-  // The event of another story retains the log only until that story is deleted.
-  SeparatedEvent& separated = highest.story == shard.story.id ? highest : second_highest;
-  if (closing_clock <= std::max(separated.closing_clock, log_.advance_clock()) + kMaxExtraRetention) return;
-  STORYLOG_COVER("keeper.late_event_separated");
-  separated = {shard.story.id, shard.shard.id, closing_clock};
-  has_separated_event_ = true;
-  log_snapshot();
-}
-
-void Proposer::release_late_events(const ShardRecord& shard) {
-  for (SeparatedEvent& separated : separated_events_) {
-    if (separated.story == shard.story.id) separated = {};
-  }
-}
-
-void Proposer::release_refused_events() {
-  for (SeparatedEvent& separated : separated_events_) {
-    const ShardRecord* shard = find_shard(separated.shard);
-    if (shard == nullptr) {
-      separated = {};
-    } else {
-      separated.closing_clock =
-          std::min(separated.closing_clock,
-                   compute_closing_clock(shard->get_highest_id_time(), shard->story.get_open_duration()));
-    }
-  }
-}
-
 void Proposer::raise_version(ClusterVersion version) {
   if (version <= get_version()) return;
   if (builder_.get_size_bytes() > 0) log_.flush_entry();
@@ -245,16 +217,9 @@ void Proposer::raise_version(ClusterVersion version) {
 
 void Proposer::maintain_snapshots() {
   const Timestamp now = log_.advance_clock();
-  if (now - last_snapshot_time_ >= options_.snapshot_interval) release_refused_events();
-  const bool has_separated_event = std::exchange(has_separated_event_, false);
-  if (is_snapshot_due(now)) {
-    remove_expired_shards(now);
-    log_snapshot();
-  } else if (has_separated_event) {
-    // The snapshots of separate_late_event can prevent any other from becoming due.
-    remove_expired_shards(now);
-    if (builder_.get_size_bytes() > 0) request_entry();
-  }
+  if (!is_snapshot_due(now)) return;
+  remove_expired_shards(now);
+  log_snapshot();
 }
 
 void Proposer::log_snapshot() {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
@@ -19,9 +18,6 @@ namespace storylog::keeper {
 // All changes between two calls of request_entry go into the same entry.
 class Proposer {
  public:
-  // An event retains the entries before it for at most this much longer than their own events do.
-  static constexpr Duration kMaxExtraRetention = 1min;
-
   // Receives false if the leader was deposed first; the changes may then still commit.
   using CommitCallback = std::function<void(bool is_committed)>;
 
@@ -92,13 +88,6 @@ class Proposer {
 
   // Removes expired shards once per snapshot, and logs a snapshot if one is due.
   void maintain_snapshots();
-  // Call it before adding an event of `shard` at `timestamp`, and before reading the clock for it. If the event would
-  // retain the log for much longer than the earlier ones, now or after the deletion of any one other story, logs a
-  // snapshot first, so that those can be erased without it.
-  void separate_late_event(const ShardRecord& shard, Timestamp timestamp);
-  // Call it when the story of `shard` is deleted. Its events no longer retain the log, so the next late event may need
-  // a snapshot of its own.
-  void release_late_events(const ShardRecord& shard);
 
   EntryContent take_entry_content();
   void handle_applied_entry(LogIndex index);
@@ -113,16 +102,8 @@ class Proposer {
     bool is_reply = false;
   };
 
-  // An event before which separate_late_event has logged a snapshot.
-  struct SeparatedEvent {
-    StoryId story;
-    ShardId shard;
-    Timestamp closing_clock;
-  };
-
   bool is_snapshot_due(Timestamp now) const;
   void log_snapshot();
-  void release_refused_events();
   void add_table_bytes(const ShardRecord& record, int sign);
   void remove_expired_shards(Timestamp now);
   void add_shard_section(const ShardRecord& record);
@@ -143,8 +124,6 @@ class Proposer {
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;
-  std::array<SeparatedEvent, 2> separated_events_;  // Of the two stories whose separated events close last.
-  bool has_separated_event_ = false;                // Since the last call of maintain_snapshots.
   std::deque<CommitWaiter> commit_callbacks_;
 };
 

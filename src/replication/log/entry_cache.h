@@ -17,6 +17,7 @@ struct StoredEntry {
   std::optional<EntryContent> content;  // An entry that this process wrote keeps it until it is synced and committed.
   bool is_synced = false;
   bool is_committed = false;
+  bool is_replacement = false;  // Of another committed copy, which may have had events that this one lacks.
 };
 
 // Bounds the payload memory of all of a keeper's replicas by evicting the oldest entries.

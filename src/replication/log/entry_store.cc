@@ -23,6 +23,22 @@ size_t sum_sizes(const std::vector<PayloadRange>& payload_ranges) {
   return size_bytes;
 }
 
+// The padding of a compacted entry is compressed about 250 times.
+size_t estimate_content_bytes(const StoredEntry& entry) {
+  constexpr size_t kAssumedCompressionRatio = 16;
+  if (entry.record.encoding == WalEncoding::kPlain) return entry.record.payload_size;
+  return entry.blocks.empty() ? kAssumedCompressionRatio * entry.record.payload_size : entry.blocks.back().content_offset;
+}
+
+// A lagging replica can replace its damaged copy by a compacted one before it learns that the events are published.
+// A read from the disk verifies the checksum anyway.
+bool is_range_erased(const StoredEntry& entry, const PayloadRange& range) {
+  if (!entry.is_replacement) return false;
+  if (range.offset + range.size > (entry.blocks.empty() ? entry.record.payload_size : entry.blocks.back().content_offset))
+    return true;
+  return entry.content && compute_hash32(entry.content->payload.view().substr(range.offset, range.size)) != range.checksum;
+}
+
 // `blocks` is empty to read the stored bytes as they are.
 WalRange locate_payload_range(const WalLocation& location, const std::vector<BlockBoundary>& blocks,
                               const PayloadRange& payload_range) {
@@ -71,18 +87,30 @@ void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
   if (record.epoch) commit_entries(record.epoch, record.commit_index);
 }
 
+WalRecord EntryStore::make_entry_record(Epoch epoch, const LogEntry& entry) const {
+  const SharedBytes& payload = entry.content.get_stored_bytes();
+  return {.partition = partition_,
+          .epoch = epoch,
+          .index = entry.index,
+          .clock = entry.clock,
+          .commit_index = get_commit_index(epoch),
+          .payload_checksum = compute_hash64(payload.view()),
+          .payload_size = static_cast<uint32_t>(payload.size()),
+          .type = entry.content.is_snapshot ? WalRecordType::kSnapshotEntry : WalRecordType::kEntry,
+          .encoding = entry.content.is_compressed() ? WalEncoding::kCompressedBlocks : WalEncoding::kPlain};
+}
+
+WalRecord EntryStore::make_trim_record(Epoch epoch, LogIndex snapshot_index) const {
+  return {.partition = partition_,
+          .epoch = epoch,
+          .index = snapshot_index,
+          .payload_checksum = compute_hash64(""),
+          .type = WalRecordType::kTrim};
+}
+
 void EntryStore::add_entry(Epoch epoch, const LogEntry& entry) {
   const SharedBytes& payload = entry.content.get_stored_bytes();
-  const WalRecord record{
-      .partition = partition_,
-      .epoch = epoch,
-      .index = entry.index,
-      .clock = entry.clock,
-      .commit_index = get_commit_index(epoch),
-      .payload_checksum = compute_hash64(payload.view()),
-      .payload_size = static_cast<uint32_t>(payload.size()),
-      .type = entry.content.is_snapshot ? WalRecordType::kSnapshotEntry : WalRecordType::kEntry,
-      .encoding = entry.content.is_compressed() ? WalEncoding::kCompressedBlocks : WalEncoding::kPlain};
+  const WalRecord record = make_entry_record(epoch, entry);
   auto stored = std::make_shared<StoredEntry>(
       StoredEntry{record, wal_.append_record(record, payload), list_blocks(entry.content), entry.content});
   insert_entry(stored);
@@ -107,8 +135,10 @@ void EntryStore::insert_committed(const EntryPointer& entry) {
   STORYLOG_CHECK(!entry->is_committed, "index={}", index);
   entry->is_committed = true;
   committed_payload_bytes_ += entry->record.payload_size;
-  if (const EntryPointer replaced = std::exchange(committed_.try_emplace(committed_.end(), index)->second, entry))
+  if (const EntryPointer replaced = std::exchange(committed_.try_emplace(committed_.end(), index)->second, entry)) {
     committed_payload_bytes_ -= replaced->record.payload_size;
+    entry->is_replacement = true;
+  }
   damaged_indexes_.erase(index);
   superseded_indexes_.erase(index);
   cache_.offer_entry(entry);
@@ -156,25 +186,18 @@ void EntryStore::discard_abandoned_salvages(const EpochRecord& active_epoch, uin
 }
 
 void EntryStore::trim_entries(LogIndex snapshot_index) {
-  if (snapshot_index > trim_index_) write_trim_record(snapshot_index);
-}
-
-void EntryStore::write_trim_record(LogIndex snapshot_index) {
+  if (snapshot_index <= trim_index_) return;
   const EntryPointer snapshot = find_entry(Epoch(), snapshot_index);
-  const WalRecord record{.partition = partition_,
-                         .epoch = snapshot ? snapshot->record.epoch : Epoch(),
-                         .index = snapshot_index,
-                         .payload_checksum = compute_hash64(""),
-                         .type = WalRecordType::kTrim};
-  const WalLocation location = wal_.append_record(record, {});
+  const WalLocation location =
+      wal_.append_record(make_trim_record(snapshot ? snapshot->record.epoch : Epoch(), snapshot_index), {});
   // The entries keep their files until the trim record is durable; otherwise recovery could find an unexplained gap.
   wal_.wait_for_sync(
       scope_.bind([this, location, entries = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
 }
 
-std::optional<uint64_t> EntryStore::find_file_number(LogIndex index) const {
+std::optional<Timestamp> EntryStore::find_clock(LogIndex index) const {
   const EntryPointer entry = find_entry(Epoch(), index);
-  return entry ? std::optional(entry->location.file->number) : std::nullopt;
+  return entry ? std::optional(entry->record.clock) : std::nullopt;
 }
 
 LogIndex EntryStore::get_recorded_commit_index(LogIndex index) const {
@@ -182,11 +205,27 @@ LogIndex EntryStore::get_recorded_commit_index(LogIndex index) const {
   return entry && entry->record.epoch ? entry->record.commit_index : 0;
 }
 
-void EntryStore::rewrite_entry(const LogEntry& entry) {
-  const EntryPointer original = find_entry(Epoch(), entry.index);
-  if (!original) return;
-  add_entry(Epoch(), entry);
-  wal_.wait_for_sync([original] {});  // Keeps its file until the copy is durable.
+void EntryStore::replace_entries(std::vector<LogEntry> entries, Callback<void> callback) {
+  std::vector<EntryPointer> copies;
+  std::vector<Wal::RecordWithPayload> records;
+  for (const LogEntry& entry : entries) {
+    records.push_back({make_entry_record(Epoch(), entry), entry.content.get_stored_bytes()});
+    copies.push_back(std::make_shared<StoredEntry>(
+        StoredEntry{.record = records.back().record, .blocks = list_blocks(entry.content), .is_synced = true}));
+  }
+  const bool has_trim_record = trim_record_.file && entries.front().index <= trim_index_ && trim_index_ <= entries.back().index;
+  if (has_trim_record) records.push_back({make_trim_record(Epoch(), trim_index_)});
+  auto on_written = [this, has_trim_record, trim_index = trim_index_, copies = std::move(copies),
+                     callback = std::move(callback)](const Result<std::vector<WalLocation>>& locations) {
+    if (!locations) return callback(locations.error());
+    for (size_t index = 0; index < copies.size(); ++index) {
+      copies[index]->location = (*locations)[index];
+      if (committed_.contains(copies[index]->record.index)) insert_committed(copies[index]);
+    }
+    if (has_trim_record && trim_index == trim_index_) trim_record_ = locations->back();
+    callback({});
+  };
+  wal_.write_compacted_file(std::move(records), scope_.bind(std::move(on_written)));
 }
 
 std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex index) {
@@ -260,7 +299,7 @@ std::vector<EntryStore::EntryPointer> EntryStore::list_entries(Epoch epoch, LogI
        index <= last_index && size_bytes < kMaxReadBytes && entries.size() < kMaxReadEntryCount; ++index) {
     EntryPointer entry = find_entry(epoch, index);
     if (!entry || (entry->is_committed && is_damaged(index))) break;
-    size_bytes += entry->record.payload_size;
+    size_bytes += estimate_content_bytes(*entry);
     entries.push_back(std::move(entry));
   }
   return entries;
@@ -317,7 +356,7 @@ std::optional<std::string> EntryStore::find_cached_payload_ranges(
   for (const PayloadRange& payload_range : payload_ranges) {
     if (entry == nullptr || entry->record.index != payload_range.index)
       entry = committed_.at(payload_range.index).get();
-    if (!entry->content) return std::nullopt;
+    if (!entry->content || is_range_erased(*entry, payload_range)) return std::nullopt;
     output.append(entry->content->payload.view().substr(payload_range.offset, payload_range.size));
   }
   return output;
@@ -330,6 +369,11 @@ void EntryStore::read_payload_ranges(const std::vector<PayloadRange>& payload_ra
   for (const PayloadRange& payload_range : payload_ranges) {
     if (entry == nullptr || entry->record.index != payload_range.index)
       entry = committed_.at(payload_range.index).get();
+    if (is_range_erased(*entry, payload_range)) {
+      const Error error = make_error(ErrorCode::kUnavailable, "the events of entry {} of partition {} are published",
+                                     payload_range.index, partition_);
+      return readers_.compute_result([error] { return Result<std::string>(error); }, scope_.bind(std::move(callback)));
+    }
     if (entry->content) {
       read.output.append(entry->content->payload.view().substr(payload_range.offset, payload_range.size));
     } else {

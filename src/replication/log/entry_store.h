@@ -38,11 +38,12 @@ class EntryStore {
   // Deletes the entries below the snapshot entry `snapshot_index`, whether or not the store has that entry.
   void trim_entries(LogIndex snapshot_index);
   LogIndex get_trim_index() const { return trim_index_; }
-  // These two write a record again, so that its earlier file can be erased. `entry` is committed, or already trimmed.
-  void rewrite_entry(const LogEntry& entry);
-  void rewrite_trim_record() { write_trim_record(trim_index_); }
-  // Returns the number of the WAL file that has the committed entry.
-  std::optional<uint64_t> find_file_number(LogIndex index) const;
+  // Writes other forms of consecutive committed entries into a file of their own, and then replaces the stored ones.
+  // If the trim index is among them, the file also gets the trim record.
+  void replace_entries(std::vector<LogEntry> entries, Callback<void> callback);
+  bool has_trim_record_in_shared_file() const { return trim_record_.file && !trim_record_.file->is_compacted; }
+  // Returns the clock of the committed entry.
+  std::optional<Timestamp> find_clock(LogIndex index) const;
   // Returns the commit index in the record of the committed entry, or 0 if it is absent or a copy.
   LogIndex get_recorded_commit_index(LogIndex index) const;
   // Stops counting entries below `snapshot_index` as missing, because a peer has trimmed them. Deletes nothing.
@@ -70,7 +71,7 @@ class EntryStore {
                                                            LogIndex last_index) const;
   // Yields that prefix from memory and disk. A checksum failure marks the entry as missing, and is kUnavailable.
   void read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index, Callback<std::vector<LogEntry>> callback);
-  // The same two for parts of committed entries.
+  // The same two for parts of committed entries. A range that a compaction has erased is kUnavailable.
   std::optional<std::string> find_cached_payload_ranges(const std::vector<PayloadRange>& payload_ranges) const;
   void read_payload_ranges(const std::vector<PayloadRange>& payload_ranges, Callback<std::string> callback);
 
@@ -80,7 +81,8 @@ class EntryStore {
 
   struct DiskRead;
 
-  void write_trim_record(LogIndex snapshot_index);
+  WalRecord make_entry_record(Epoch epoch, const LogEntry& entry) const;
+  WalRecord make_trim_record(Epoch epoch, LogIndex snapshot_index) const;
   void insert_entry(const EntryPointer& entry);
   void insert_committed(const EntryPointer& entry);
   UncommittedEntries::iterator erase_uncommitted(UncommittedEntries::iterator iterator);

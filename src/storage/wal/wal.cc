@@ -105,6 +105,32 @@ WalLocation Wal::append_record(const WalRecord& record, SharedBytes payload) {
   return location;
 }
 
+void Wal::write_compacted_file(std::vector<RecordWithPayload> records, Callback<std::vector<WalLocation>> callback) {
+  std::vector<WalLocation> locations;
+  uint64_t size_bytes = kWalFileHeaderBytes;
+  for (const auto& [record, payload] : records) {
+    STORYLOG_CHECK(!record.epoch && record.payload_size == payload.size());
+    locations.push_back({nullptr, size_bytes + kWalRecordHeaderBytes});
+    size_bytes += kWalRecordHeaderBytes + payload.size();
+  }
+  auto encode_file = [cluster = cluster_, header = encode_wal_file_header(runtime_.get_cluster_version()), size_bytes,
+                      records = std::move(records)](uint64_t file_number) {
+    const uint64_t salt = compute_wal_file_salt(cluster, file_number);
+    std::string content = header;
+    content.reserve(size_bytes);
+    for (const auto& [record, payload] : records)
+      content.append(encode_wal_record_header(record, salt, content.size())).append(payload.view());
+    return content;
+  };
+  files_.write_compacted_file(std::move(encode_file),
+                              [locations = std::move(locations),
+                               callback = std::move(callback)](const Result<std::shared_ptr<WalFile>>& file) mutable {
+                                if (!file) return callback(file.error());
+                                for (WalLocation& location : locations) location.file = *file;
+                                callback(std::move(locations));
+                              });
+}
+
 void Wal::start_next_file() {
   std::shared_ptr<WalFile> next_file = files_.take_next_file();
   if (!next_file) return;

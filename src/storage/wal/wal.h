@@ -29,6 +29,11 @@ class Wal {
  public:
   using RecordHandler = std::function<void(const WalRecord&, WalLocation)>;
 
+  struct RecordWithPayload {
+    WalRecord record;
+    SharedBytes payload;
+  };
+
   // A file ends at `file_size_bytes`, or after `max_file_age`.
   Wal(Runtime& runtime, std::string directory, ClusterId cluster, IncarnationId incarnation, uint64_t file_size_bytes,
       Duration max_file_age);
@@ -44,6 +49,10 @@ class Wal {
 
   // Requires that the payload fields of `record` describe `payload`.
   WalLocation append_record(const WalRecord& record, SharedBytes payload);
+
+  // Writes the records into a file of their own, without delaying the appended ones, and yields their locations once
+  // it is durable. Requires that no record has an epoch. A failure has no effect.
+  void write_compacted_file(std::vector<RecordWithPayload> records, Callback<std::vector<WalLocation>> callback);
 
   // Calls `on_synced` once every record appended so far is durable. Calls keep their order.
   void wait_for_sync(Task on_synced);

@@ -77,13 +77,35 @@ std::shared_ptr<WalFile> WalFilePool::take_next_file() {
   return files_.emplace_back(recycled_file_ ? std::exchange(recycled_file_, nullptr) : allocate_file_name());
 }
 
+void WalFilePool::write_compacted_file(std::function<std::string(uint64_t)> encode_file,
+                                       Callback<std::shared_ptr<WalFile>> callback) {
+  const std::shared_ptr<WalFile> wal_file = allocate_file_name();
+  wal_file->is_compacted = true;
+  worker_->compute_result(
+      [this, wal_file, encode_file = std::move(encode_file)]() -> Result<void> {
+        const std::string content = encode_file(wal_file->number);
+        auto opened = file_system_.open_file(wal_file->path, OpenMode::kTruncate);
+        if (!opened) return opened.error();
+        wal_file->file = std::move(*opened);
+        wal_file->size_bytes = content.size();
+        if (auto written = wal_file->file->write_paced(0, content); !written) return written;
+        return file_system_.sync_directory(directory_);
+      },
+      [this, wal_file, callback = std::move(callback)](const Result<void>& written) {
+        if (written) return callback(files_.emplace_back(wal_file));
+        if (wal_file->file) delete_file(wal_file);
+        callback(written.error());
+      });
+}
+
 void WalFilePool::collect_unreferenced_files() {
   const MonotonicTime now = runtime_.get_monotonic_time();
   for (std::shared_ptr<WalFile>& file : files_) {
     // A read in progress refers to the open file only.
     if (file.use_count() != 1 || file->file.use_count() != 1) continue;
     // A recovered file has bytes of unknown age, and possibly blocks that a failed sync has left unusable.
-    if (file->is_recovered) {
+    // A compacted one is small, and its events are due for erasure.
+    if (file->is_recovered || file->is_compacted) {
       delete_file(std::exchange(file, nullptr));
     } else {
       spare_files_.push_back({std::exchange(file, nullptr), now + kSpareLifetime});

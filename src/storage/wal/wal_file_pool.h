@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <memory>
 #include <string>
@@ -19,6 +20,7 @@ struct WalFile {
   bool is_recovered = false;         // An earlier process wrote it.
   uint64_t previous_size_bytes = 0;  // Of the records of its previous use. Only zeros follow them.
   uint64_t recycled_size_bytes = 0;  // Its size on the disk when it was recycled.
+  bool is_compacted = false;  // This process wrote it at once, for one partition.
 };
 
 // Returns the numbers and paths of the files in `directory`, in order. Blocks.
@@ -36,8 +38,11 @@ class WalFilePool {
   // Creates the directory if needed, and returns its files in order. Blocks.
   Result<std::vector<std::shared_ptr<WalFile>>> list_existing_files();
 
-  // Returns a file with a higher number than all others, or null while a recycled one is being renamed.
+  // Returns a file with a higher number than all earlier results, or null while a recycled one is being renamed.
   std::shared_ptr<WalFile> take_next_file();
+  // Yields a new, durable file with the content that `encode_file` returns for its number, on a worker thread.
+  void write_compacted_file(std::function<std::string(uint64_t file_number)> encode_file,
+                            Callback<std::shared_ptr<WalFile>> callback);
 
   // Recycles the files that nothing else refers to, and deletes those that stay unused.
   void collect_unreferenced_files();

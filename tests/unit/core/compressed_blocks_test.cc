@@ -1,4 +1,4 @@
-#include "support/compressed_blocks.h"
+#include "core/compressed_blocks.h"
 
 #include <gtest/gtest.h>
 

@@ -94,7 +94,9 @@ TEST_F(KeeperFrequentSnapshotTest, TrimsTheLogWhileThePublicationLagsByManySnaps
   }
 }
 
-TEST_F(KeeperTrimTest, AlternatingStoriesWithLongWindowsCauseTwoSnapshotsAMinute) {
+using KeeperDefaultSnapshotTest = KeeperFixture;
+
+TEST_F(KeeperDefaultSnapshotTest, AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute) {
   const std::array shards = {create_story(2, 1h), create_story(3, 1h), create_story(4, 1h), create_story(5, 1h)};
   const std::vector<LogEntry>& entries = partitions_[kFirstPartition].entries;
   const ptrdiff_t start_index = std::ssize(entries);
@@ -102,7 +104,7 @@ TEST_F(KeeperTrimTest, AlternatingStoriesWithLongWindowsCauseTwoSnapshotsAMinute
     for (const ShardDescriptor& shard : shards) ASSERT_THAT(try_append({{std::to_string(round)}}, shard), IsAccepted());
   }
   const auto is_snapshot = [](const LogEntry& entry) { return entry.content.is_snapshot; };
-  EXPECT_EQ(std::count_if(entries.begin() + start_index, entries.end(), is_snapshot), 3 * 2);
+  EXPECT_EQ(std::count_if(entries.begin() + start_index, entries.end(), is_snapshot), 3);
 }
 
 TEST_F(KeeperTrimTest, ReplicaThatStartsFromASnapshotStillDeduplicates) {

@@ -7,7 +7,7 @@
 
 #include "core/hash.h"
 #include "replication/replication_service.h"
-#include "support/compressed_blocks.h"
+#include "core/compressed_blocks.h"
 
 namespace storylog {
 

@@ -28,7 +28,7 @@
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "storage/wal/wal_progress.h"
-#include "support/compressed_blocks.h"
+#include "core/compressed_blocks.h"
 
 namespace storylog {
 namespace {
