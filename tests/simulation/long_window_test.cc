@@ -284,7 +284,7 @@ TEST_F(LongWindowTest, EarlierEventRetainsNoMergedEventsOfOtherChronicles) {
 TEST_F(LongWindowTest, StoryThatIsDeletedAfterACompactionIsErased) {
   constexpr std::string_view kPayload = "a secret payload";
   const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 1h);
-  ASSERT_TRUE(append_event(kStory, {.operation_id = "kept", .payload = std::string(1000, 'x')}));
+  ASSERT_TRUE(append_event(kStory, {.payload = std::string(1000, 'x'), .operation_id = "kept"}));
   ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
   simulator_.run_for(10min);
   ASSERT_THAT(list_files_with(kPayload), testing::SizeIs(3));
@@ -319,7 +319,7 @@ class CompactedLogTest : public LongWindowTest {
     const auto expect_success = [](const AppendResult& result) { EXPECT_TRUE(result); };
     for (int round = 0; round < kRoundCount; ++round, simulator_.run_for(500ms)) {
       const std::string& id = ids_.emplace_back(std::to_string(round));
-      busy_writer.append_event({.operation_id = id, .payload = busy_payload_}, expect_success);
+      busy_writer.append_event({.payload = busy_payload_, .operation_id = id}, expect_success);
       late_writer.append_event({.operation_id = id}, expect_success);
     }
     simulator_.run_for(3min);
@@ -329,7 +329,7 @@ class CompactedLogTest : public LongWindowTest {
     EXPECT_EQ(*replay_ids({}), ids_);
     for (const std::string& id : ids_) {
       EXPECT_TRUE(append_event(kStory, {.operation_id = id})->duplicate) << id;
-      EXPECT_TRUE(append_event(busy_path_, {.operation_id = id, .payload = busy_payload_})->duplicate) << id;
+      EXPECT_TRUE(append_event(busy_path_, {.payload = busy_payload_, .operation_id = id})->duplicate) << id;
     }
   }
 
@@ -339,6 +339,7 @@ class CompactedLogTest : public LongWindowTest {
 };
 
 TEST_F(CompactedLogTest, TakesAFractionOfTheDiskSpace) {
+  simulator_.run_for(2min);  // Recycled files have their previous content until then.
   for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
     size_t size_bytes = 0;
     for (const auto& [path, content] : cluster_.get_host(name).machine.get_disk().take_snapshot().files)

@@ -12,6 +12,7 @@ namespace {
 constexpr size_t kMaxTableBytes = 12 * kMiB;
 constexpr size_t kNearlyFullTableBytes = kMaxTableBytes - kMaxTableBytes / 6;
 constexpr size_t kFlushThresholdBytes = kMiB;
+constexpr int kUntrimmedIntervalFactor = 6;  // Of keeper.snapshot_interval, while a snapshot cannot be trimmed.
 
 size_t estimate_section_bytes(const ShardRecord& record) {
   constexpr size_t kFixedBytes = 180;
@@ -187,12 +188,12 @@ bool Proposer::is_snapshot_due(Timestamp now) const {
   if (!state_.has_untrimmed_snapshot()) return now - last_snapshot_time_ >= options_.snapshot_interval;
   // A steady story with a long window is trimmed in these steps. While nothing is published, they at most double the
   // size of the log.
-  constexpr int kUntrimmedIntervalFactor = 6;
   return now - last_snapshot_time_ >= kUntrimmedIntervalFactor * options_.snapshot_interval &&
          bytes_since_snapshot_ >= table_bytes_;
 }
 
 void Proposer::remove_expired_shards(Timestamp now) {
+  last_removal_time_ = now;
   std::erase_if(shards_, [&](const auto& element) {
     const ShardRecord& record = element.second;
     // A shard that is still importing by then belongs to a cancelled handoff, or its source starts again.
@@ -217,9 +218,13 @@ void Proposer::raise_version(ClusterVersion version) {
 
 void Proposer::maintain_snapshots() {
   const Timestamp now = log_.advance_clock();
-  if (!is_snapshot_due(now)) return;
-  remove_expired_shards(now);
-  log_snapshot();
+  if (is_snapshot_due(now)) {
+    remove_expired_shards(now);
+    log_snapshot();
+  } else if (now - last_removal_time_ >= kUntrimmedIntervalFactor * options_.snapshot_interval) {
+    remove_expired_shards(now);
+    if (builder_.get_size_bytes() > 0) request_entry();
+  }
 }
 
 void Proposer::log_snapshot() {

@@ -86,7 +86,7 @@ class Proposer {
   // Logs `version` in an entry of its own, unless the log has reached it.
   void raise_version(ClusterVersion version);
 
-  // Removes expired shards once per snapshot, and logs a snapshot if one is due.
+  // Removes expired shards and logs a snapshot, each if it is due.
   void maintain_snapshots();
 
   EntryContent take_entry_content();
@@ -123,6 +123,7 @@ class Proposer {
   Duration logged_lease_clock_ = lease_clock_;
   bool is_building_snapshot_ = false;
   Timestamp last_snapshot_time_;
+  Timestamp last_removal_time_ = last_snapshot_time_;
   size_t bytes_since_snapshot_ = 0;
   std::deque<CommitWaiter> commit_callbacks_;
 };

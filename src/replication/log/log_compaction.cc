@@ -31,7 +31,7 @@ void LogCompaction::run_maintenance() {
 
 // The delay lets a trim delete the run first, which costs nothing.
 void LogCompaction::schedule_outdated_runs() {
-  const MonotonicTime due_time = state_.context.get_monotonic_time() + get_min_age();
+  const MonotonicTime due_time = state_.context.get_monotonic_time() + get_max_age();
   for (size_t count = std::min(runs_.size(), kRunChecksPerCall); count > 0; --count) {
     Run& run = runs_[checked_run_count_++ % runs_.size()];
     if (run.due_time > due_time && state_machine_.needs_compaction(run.retained)) run.due_time = due_time;
@@ -41,10 +41,9 @@ void LogCompaction::schedule_outdated_runs() {
 void LogCompaction::start_next_job() {
   EntryStore& store = state_.store;
   const MonotonicTime now = state_.context.get_monotonic_time();
-  const Duration max_age = get_min_age() + state_.context.options.max_wal_file_age;
   next_job_time_ = now + state_.context.options.max_wal_file_age / 10;
   // The trim record keeps a shared file too. The first run's file takes it over.
-  if (!runs_.empty() && now - trim_time_ >= max_age && store.has_trim_record_in_shared_file())
+  if (!runs_.empty() && now - trim_time_ >= get_max_age() && store.has_trim_record_in_shared_file())
     runs_.front().due_time = now;
   const auto due_run = std::ranges::find_if(runs_, [now](const Run& run) { return run.due_time <= now; });
   if (due_run != runs_.end()) {
@@ -56,7 +55,7 @@ void LogCompaction::start_next_job() {
   const LogIndex max_end_index =
       std::min(store.get_recorded_commit_index(state_.applied_index), store.find_first_missing());
   const std::optional<Timestamp> clock = store.find_clock(next_index);
-  if (next_index >= max_end_index || !clock || *clock > state_.applied_clock - max_age) return;
+  if (next_index >= max_end_index || !clock || *clock > state_.applied_clock - get_max_age()) return;
   const bool extends_last_run = !runs_.empty() && runs_.back().size_bytes < kMaxExtendedRunBytes &&
                                 next_index - runs_.back().first_index < kMaxRunEntryCount / 2;
   // At least one new entry guarantees progress.

@@ -42,7 +42,9 @@ class LogCompaction {
     std::vector<LogEntry> entries;
   };
 
-  Duration get_min_age() const { return 2 * state_.context.options.max_wal_file_age; }
+  // A compaction starts when an entry has the second age, and covers those with the first.
+  Duration get_min_age() const { return state_.context.options.max_wal_file_age * 3 / 2; }
+  Duration get_max_age() const { return state_.context.options.max_wal_file_age * 5 / 2; }
   void schedule_outdated_runs();
   void start_next_job();
   void start_job(LogIndex first_index, LogIndex required_end_index, LogIndex max_end_index);
