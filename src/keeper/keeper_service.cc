@@ -5,6 +5,7 @@
 #include "client/session.h"
 #include "core/compressed_batch.h"
 #include "core/logging.h"
+#include "core/resource_share.h"
 #include "role/recipient_check.h"
 
 namespace storylog::keeper {
@@ -122,6 +123,9 @@ void KeeperService::register_handlers() {
       });
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
     if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice);
+  });
+  server.register_handler<IndexSpaceNotice>([this](const IndexSpaceNotice& notice) {
+    if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_index_space(notice);
   });
   server.register_handler<GetKeeperLoadRequest>(
       [this](const GetKeeperLoadRequest& request, const Responder<KeeperLoad>& responder) {
@@ -267,6 +271,15 @@ void KeeperService::update_back_pressure() {
     if (resource_monitor_.needs_back_pressure())
       replica.report_back_pressure({}, resource_monitor_.get_exhaustion_cause(), is_exhausted);
   }
+  if (!is_exhausted) report_index_space();
+}
+
+void KeeperService::report_index_space() {
+  const uint64_t limit_bytes = context_.options.index_bytes;
+  const uint64_t free_bytes = compute_free_amount(limit_bytes, compute_index_bytes());
+  if (free_bytes >= limit_bytes / 2) return;
+  for (auto& [partition, replica] : replicas_)
+    replica.report_index_space(free_bytes / replicas_.size(), compute_index_reserve(limit_bytes) / replicas_.size());
 }
 
 // New events release trimmed memory too, but they are refused while too much of it is held.

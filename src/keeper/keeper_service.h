@@ -54,6 +54,7 @@ class KeeperService final : public StateMachineHost {
   // Returns whether any holder is at or near its share.
   bool update_excess_holders();
   void update_back_pressure();
+  void report_index_space();
   void release_trimmed_memory();
   void run_maintenance();
 

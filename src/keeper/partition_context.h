@@ -1,6 +1,7 @@
 #pragma once
 
 #include "keeper/admission/back_pressure.h"
+#include "keeper/admission/index_growth_limiter.h"
 #include "keeper/admission/quota_enforcer.h"
 #include "keeper/append/append_scheduler.h"
 #include "keeper/claims/claim_context.h"
@@ -32,6 +33,7 @@ struct PartitionContext {
   ReplicatedLog& log;
   PartitionState state;
   BackPressure back_pressure;
+  IndexGrowthLimiter index_growth;
 };
 
 }  // namespace storylog::keeper

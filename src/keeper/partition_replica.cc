@@ -242,6 +242,14 @@ std::optional<Rejection> PartitionReplica::check_command_capacity() const {
   return make_overload_rejection("too many requests wait for the partition's log");
 }
 
+template <typename Notice>
+void PartitionReplica::notify_leader(const Notice& notice) {
+  const auto members = std::span(get_route().keepers).first(get_route().member_count);
+  const NodeEndpoint* leader = find_remote_leader();
+  if (leader != nullptr && std::ranges::count(members, partition_.keeper.node.self.name, &NodeEndpoint::name) > 0)
+    partition_.keeper.session.get_rpc_client().notify(leader->address, notice);
+}
+
 void PartitionReplica::apply_back_pressure(const BackPressureNotice& notice) {
   if (partition_.log.try_suspend_follower(notice.exhausted_keeper)) return;
   partition_.back_pressure.add_cause(notice.source, notice.cause, partition_.keeper.node.runtime.get_monotonic_time());
@@ -251,14 +259,22 @@ void PartitionReplica::report_back_pressure(const std::string& source, const std
   const std::string& name = partition_.keeper.node.self.name;
   const BackPressureNotice notice{partition_.id, cause, source, is_exhausted ? name : std::string()};
   apply_back_pressure(notice);
-  const auto members = std::span(get_route().keepers).first(get_route().member_count);
-  const NodeEndpoint* leader = find_remote_leader();
-  if (leader != nullptr && std::ranges::count(members, name, &NodeEndpoint::name) > 0)
-    partition_.keeper.session.get_rpc_client().notify(leader->address, notice);
+  notify_leader(notice);
+}
+
+void PartitionReplica::apply_index_space(const IndexSpaceNotice& notice) {
+  partition_.index_growth.add_notice(notice, partition_.keeper.node.runtime.get_monotonic_time());
+}
+
+void PartitionReplica::report_index_space(uint64_t free_bytes, uint64_t reserved_bytes) {
+  const IndexSpaceNotice notice{partition_.id, partition_.keeper.node.self.name, free_bytes, reserved_bytes};
+  apply_index_space(notice);
+  notify_leader(notice);
 }
 
 void PartitionReplica::run_maintenance(Duration interval) {
   partition_.back_pressure.remove_expired_causes(partition_.keeper.node.runtime.get_monotonic_time());
+  partition_.index_growth.remove_expired_notices(partition_.keeper.node.runtime.get_monotonic_time());
   if (const auto snapshot_index = partition_.state.take_trimmable_snapshot()) {
     partition_.log.trim_prefix(*snapshot_index);
   }

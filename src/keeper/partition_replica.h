@@ -68,6 +68,9 @@ class PartitionReplica final : public StateMachine {
   void apply_back_pressure(const BackPressureNotice& notice);
   // Calls apply_back_pressure here, and on the leader if this keeper is a member of the active epoch.
   void report_back_pressure(const std::string& source, const std::string& cause, bool is_exhausted);
+  void apply_index_space(const IndexSpaceNotice& notice);
+  // Calls apply_index_space on the leader, if this keeper is a member of the active epoch.
+  void report_index_space(uint64_t free_bytes, uint64_t reserved_bytes);
   bool is_replaceable() const { return partition_.log.is_replaceable(); }
   // Trims the log, and does a leader's periodic work. `interval` is the time since the previous call.
   void run_maintenance(Duration interval);
@@ -105,6 +108,9 @@ class PartitionReplica final : public StateMachine {
   std::optional<Rejection> check_command_capacity() const;
   // Returns null unless another keeper is known to lead.
   const NodeEndpoint* find_remote_leader() const;
+  // Sends `notice` to the leader if this keeper is a follower in the active epoch.
+  template <typename Notice>
+  void notify_leader(const Notice& notice);
   // Returns whether the caller's token may append to the shard, and answers the call if not.
   bool authorize_append(const AppendCall& call) const;
   template <typename Request>

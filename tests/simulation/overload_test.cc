@@ -216,9 +216,9 @@ TEST_F(SmallIndexTest, AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShare
   EXPECT_TRUE(try_quiet_append());
 }
 
-TEST_F(SmallIndexTest, KnownIssueBurstsOfManyChroniclesExhaustTheReserve) {
+TEST_F(SmallIndexTest, BurstsOfManyChroniclesDoNotExhaustTheReserve) {
   for (int index = 0; index < 12 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(try_quiet_append()), "try_quiet_append");
+  EXPECT_TRUE(try_quiet_append());
 }
 
 class SmallDiskTest : public SaturatedClusterTest {

@@ -113,6 +113,14 @@ void Appender::check_storage(const CheckedAppend& append, const StoredShard& sha
   } else if (const std::string* cause = partition_.back_pressure.find_cause(shard.record.story.path)) {
     STORYLOG_COVER("keeper.append_back_pressure");
     refusals.defer_events(make_back_pressure_rejection(*cause), is_new);
+  } else if (IndexGrowthLimiter& growth = partition_.index_growth; growth.is_active()) {
+    size_t new_count = 0;
+    for (size_t index = 0; index < append.get_call().event_count; ++index) new_count += is_new(index) ? 1 : 0;
+    const size_t admitted_count = growth.admit_events(shard.record.story.path, new_count);
+    if (admitted_count == new_count) return;
+    size_t visited_count = 0;
+    refusals.defer_events(make_back_pressure_rejection(growth.describe_limit(shard.record.story.path)),
+                          [&](size_t index) { return is_new(index) && ++visited_count > admitted_count; });
   }
 }
 
