@@ -1,6 +1,5 @@
 // Saturates a simulated cluster with default settings, and checks that its goodput does not collapse.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <list>
 

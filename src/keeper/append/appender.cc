@@ -323,7 +323,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   }
   // Each stamp raises the partition clock by one nanosecond.
   if (const std::optional<Timestamp>& bound = call.request.stamp_bound;
-      bound && may_store && !refusals.interrupts_sequence() &&
+      bound && may_store &&
       std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
     refusals.defer_events({RejectionReason::kStampBoundReached, fmt::format("stamp_bound={} is reached", *bound)},
                           [&](size_t index) { return append.is_new_event(shard, index); });
