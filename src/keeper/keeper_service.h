@@ -23,8 +23,8 @@ class KeeperService final : public StateMachineHost {
   StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) override;
   void remove_state_machine(PartitionId partition) override;
   ResourceLevel get_resource_level() const override { return resource_monitor_.get_resource_level(); }
-  uint64_t get_max_catch_up_bytes_per_second() const override {
-    return resource_monitor_.get_max_catch_up_bytes_per_second();
+  bool is_needed_while_exhausted() const override {
+    return resource_monitor_.needs_back_pressure();
   }
   void set_missing_log_bytes(uint64_t size_bytes) override { resource_monitor_.set_missing_log_bytes(size_bytes); }
   bool has_disk_space(uint64_t size_bytes) const override { return resource_monitor_.has_disk_space(size_bytes); }

@@ -40,9 +40,7 @@ bool ResourceMonitor::has_disk_space(uint64_t size_bytes) const {
 }
 
 DiskReserve ResourceMonitor::get_disk_reserve() const {
-  if (!disk_space_) return {};
-  const uint64_t free_bytes = std::min(disk_space_->available_bytes, get_disk_reserve_bytes());
-  return {.used_bytes = get_disk_reserve_bytes() - free_bytes, .free_bytes = free_bytes};
+  return disk_space_ ? divide_disk_reserve(get_disk_reserve_bytes(), disk_space_->available_bytes) : DiskReserve();
 }
 
 std::string ResourceMonitor::find_missing_log_cause() const {
@@ -75,14 +73,6 @@ bool ResourceMonitor::needs_back_pressure() const {
   // The probe of a new epoch may wait for one failover_timeout. The reserves cover the events of this period.
   constexpr Duration kExclusionTimeout = 500ms;
   return !exhaustion_cause_.empty() && sample_time_ - exhaustion_start_time_ >= kExclusionTimeout;
-}
-
-uint64_t ResourceMonitor::get_max_catch_up_bytes_per_second() const {
-  constexpr uint64_t kMinBytesPerSecond = 4 * kMiB;
-  if (!disk_space_) return UINT64_MAX;
-  // With back pressure, the keeper copies only the partitions that could not exclude it.
-  if (needs_back_pressure()) return std::max(disk_space_->available_bytes / 2, kMinBytesPerSecond);
-  return std::max(compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes()), kMinBytesPerSecond);
 }
 
 std::vector<ResourceUsage> ResourceMonitor::list_resource_usage(uint64_t index_bytes, uint64_t wal_bytes) const {

@@ -45,9 +45,6 @@ class ResourceMonitor {
   const std::string& get_share_cause() const { return share_cause_; }
   // Returns whether the partitions that have not excluded this keeper in time must refuse events.
   bool needs_back_pressure() const;
-  // Returns a rate at which a catch-up uses little of the disk reserve before a sample detects it and the keeper
-  // leaves.
-  uint64_t get_max_catch_up_bytes_per_second() const;
 
   std::vector<ResourceUsage> list_resource_usage(uint64_t index_bytes, uint64_t wal_bytes) const;
 

@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kFetchTimeout = 1s;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kDiskSpaceRetryDelay = 1s;
+constexpr uint64_t kMaxUncheckedBytes = 256 * kKiB;
 
 // Returns whether the partition may be unavailable until this keeper has caught up.
 bool is_required(const ReplicaState& state) {
@@ -90,8 +91,9 @@ void CatchUp::fetch_missing_entries() {
   if (std::exchange(missing_index_, first_index) != first_index) sources_without_entry_.clear();
   is_entry_missing_ =
       first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.is_damaged(first_index);
-  if (!is_entry_missing_ || state_.context.disk_reserve.used_bytes == 0) used_reserve_bytes_ = 0;
   if (!is_entry_missing_) {
+    used_reserve_bytes_ = 0;
+    unchecked_bytes_ = 0;
     pacer_ = {};
     is_candidate_ = false;
   }
@@ -118,12 +120,14 @@ void CatchUp::skip_to_snapshot(LogIndex snapshot_index) {
   state_.schedule_update();
 }
 
-// A member needs part of its reserve to commit new entries, so a catch-up leaves at least as much as it takes.
-bool CatchUp::try_charge_reserve(const LogEntry& entry) {
-  const DiskReserve& reserve = state_.context.disk_reserve;
-  if (reserve.used_bytes == 0 || is_required(state_)) return true;
+// A keeper that can leave the epoch takes nothing of its reserve. Any other needs a part of it to commit new entries,
+// so it leaves at least as much as it takes, or a third of that if the partition waits for it.
+bool CatchUp::try_charge_reserve(const LogEntry& entry, const DiskReserve& reserve) {
+  if (reserve.used_bytes == 0) return true;
+  const bool is_urgent = is_required(state_);
+  if (!is_urgent && !state_.context.is_needed_while_exhausted) return false;
   const uint64_t size_bytes = entry.content.get_stored_bytes().size();
-  if (used_reserve_bytes_ + 2 * size_bytes > reserve.free_bytes) return false;
+  if (size_bytes + (used_reserve_bytes_ + size_bytes) / (is_urgent ? 3 : 1) > reserve.free_bytes) return false;
   used_reserve_bytes_ += size_bytes;
   return true;
 }
@@ -139,22 +143,42 @@ void CatchUp::handle_reply(const std::string& source_name, MonotonicTime send_ti
     return resume_after(is_round_finished ? kRetryDelay : 0ms);
   }
   if (fetched->trim_index > missing_index_) skip_to_snapshot(fetched->trim_index);
+  const Duration fetch_duration = context.get_monotonic_time() - send_time;
+  for (const LogEntry& entry : fetched->entries) unchecked_bytes_ += entry.content.get_stored_bytes().size();
+  const DiskReserve sample = context.disk_reserve;
+  const uint64_t reserve_bytes = sample.used_bytes + sample.free_bytes;
+  if (reserve_bytes == 0 || (sample.used_bytes == 0 && unchecked_bytes_ < kMaxUncheckedBytes))
+    return store_entries(*fetched, fetch_duration, sample);
+  // A catch-up can write tens of MiB between two of the keeper's samples.
+  context.readers->compute_result(
+      [&file_system = context.node.runtime.get_file_system(), directory = context.node.data_directory] {
+        return file_system.get_disk_space(directory);
+      },
+      scope_.bind([=, this](const Result<DiskSpace>& space) {
+        const DiskReserve reserve = space ? divide_disk_reserve(reserve_bytes, space->available_bytes) : sample;
+        if (reserve.used_bytes == 0) used_reserve_bytes_ = unchecked_bytes_ = 0;
+        store_entries(*fetched, fetch_duration, reserve);
+      }));
+}
+
+void CatchUp::store_entries(const FetchedEntries& fetched, Duration fetch_duration, const DiskReserve& reserve) {
+  ReplicationContext& context = state_.context;
   size_t size_bytes = 0;
   Duration min_delay{};
-  for (const LogEntry& entry : fetched->entries) {
+  for (const LogEntry& entry : fetched.entries) {
     // The snapshot at the source's trim index replaces all entries that were copied so far.
-    if (entry.index != fetched->trim_index && !try_charge_reserve(entry)) {
+    if (entry.index != fetched.trim_index && !try_charge_reserve(entry, reserve)) {
       min_delay = kDiskSpaceRetryDelay;
       break;
     }
     state_.store.add_entry(Epoch(), entry);
-    size_bytes += entry.content.payload.size();
+    size_bytes += entry.content.get_stored_bytes().size();
   }
   state_.schedule_update();
-  const Duration transfer_time(size_bytes * std::nano::den / std::max<uint64_t>(context.catch_up_bytes_per_second, 1));
+  const Duration transfer_time(size_bytes * std::nano::den / std::max<uint64_t>(context.options.catch_up_bytes_per_second, 1));
   const MonotonicTime now = context.get_monotonic_time();
-  const Duration pause = is_paced() && !fetched->entries.empty()
-                             ? pacer_.record_fetch(fetched->entries.size(), size_bytes, now - send_time)
+  const Duration pause = is_paced() && !fetched.entries.empty()
+                             ? pacer_.record_fetch(fetched.entries.size(), size_bytes, fetch_duration)
                              : 0ns;
   context.next_catch_up_time = std::max(context.next_catch_up_time, now) + std::max(transfer_time, pause);
   context.wal.wait_for_sync(scope_.bind([this, min_delay, resume_time = context.next_catch_up_time] {

@@ -40,9 +40,10 @@ class CatchUp {
   std::vector<NodeEndpoint> list_sources() const;
   bool is_paced() const;
   void skip_to_snapshot(LogIndex snapshot_index);
-  bool try_charge_reserve(const LogEntry& entry);
+  bool try_charge_reserve(const LogEntry& entry, const DiskReserve& reserve);
   void resume_after(Duration delay);
   void handle_reply(const std::string& source_name, MonotonicTime send_time, const Result<FetchedEntries>& fetched);
+  void store_entries(const FetchedEntries& fetched, Duration fetch_duration, const DiskReserve& reserve);
 
   ReplicaState& state_;
   std::optional<NodeEndpoint> extra_source_;
@@ -50,8 +51,9 @@ class CatchUp {
   size_t source_index_ = 0;
   LogIndex missing_index_ = 0;
   std::set<std::string> sources_without_entry_;
-  uint64_t used_reserve_bytes_ =
-      0;  // What the current catch-up has copied since the free space fell below the reserve.
+  // What the current catch-up has copied since the free space fell below the reserve.
+  uint64_t used_reserve_bytes_ = 0;
+  uint64_t unchecked_bytes_ = 0;  // Fetched since the free space was last read and found above the reserve.
   bool is_entry_missing_ = false;
   bool is_candidate_ = false;
   bool is_fetching_ = false;

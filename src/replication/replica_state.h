@@ -91,7 +91,7 @@ struct ReplicationContext {
   // These are refreshed every FailureDetector::kCheckInterval.
   ResourceLevel resource_level = ResourceLevel::kNormal;
   bool must_remove_replicas = false;
-  uint64_t catch_up_bytes_per_second = options.catch_up_bytes_per_second;
+  bool is_needed_while_exhausted = false;
   DiskReserve disk_reserve;
   bool is_cpu_saturated = false;
   Duration follower_latency{};

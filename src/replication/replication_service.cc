@@ -4,6 +4,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "core/resource_share.h"
 #include "metadata/keys.h"
 #include "metadata/machine.h"
 #include "metadata/record_cache.h"
@@ -201,13 +202,16 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
   uint64_t poll_missing_log_bytes() {
     uint64_t size_bytes = 0;
     for (const auto& [key, assignment] : assignments_->get_entries()) {
-      if (!replicas_.contains(assignment.record.id)) size_bytes += missing_logs_.poll_size_bytes(assignment.record);
+      Replica* replica = find_replica(assignment.record.id);
+      if (replica != nullptr && replica->check_readable()) continue;
+      size_bytes += compute_free_amount(missing_logs_.poll_size_bytes(assignment.record),
+                                        replica == nullptr ? 0 : replica->get_state().store.get_committed_bytes());
     }
     return size_bytes;
   }
 
   void manage_disk_space() {
-    host_.set_missing_log_bytes(context_.must_remove_replicas ? poll_missing_log_bytes() : 0);
+    host_.set_missing_log_bytes(context_.resource_level == ResourceLevel::kExhausted ? poll_missing_log_bytes() : 0);
     context_.wal.set_preallocation(host_.has_disk_space(2 * context_.options.wal_file_bytes));
     if (context_.must_remove_replicas && replicas_.empty()) context_.wal.discard_all_records();
     if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_spare_files(context_.disk_reserve.used_bytes);
@@ -219,8 +223,7 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     if (std::exchange(context_.must_remove_replicas, host_.must_remove_replicas()) && !context_.must_remove_replicas) {
       for (const auto& [key, assignment] : assignments_->get_entries()) get_replica(assignment.record.id);
     }
-    context_.catch_up_bytes_per_second =
-        std::min(context_.options.catch_up_bytes_per_second, host_.get_max_catch_up_bytes_per_second());
+    context_.is_needed_while_exhausted = host_.is_needed_while_exhausted();
     context_.disk_reserve = host_.get_disk_reserve();
     context_.is_cpu_saturated = host_.is_cpu_saturated();
     context_.follower_latency = {};

@@ -24,13 +24,13 @@ class StateMachineHost {
   virtual ResourceLevel get_resource_level() const { return ResourceLevel::kNormal; }
   // Returns whether the keeper must free memory or disk space by removing the replicas of the epochs that it has left.
   virtual bool must_remove_replicas() const { return get_resource_level() == ResourceLevel::kExhausted; }
-  // Reports the size of the removed replicas' logs. The keeper should stay at kExhausted until they fit on its disk.
+  // Reports the size of the entries that an exhausted keeper lacks. The keeper should stay at kExhausted until they fit on its disk.
   virtual void set_missing_log_bytes(uint64_t /*size_bytes*/) {}
   // Returns whether the disk has `size_bytes` of free space above its reserve.
   virtual bool has_disk_space(uint64_t /*size_bytes*/) const { return true; }
   virtual DiskReserve get_disk_reserve() const { return {}; }
-  // Returns the highest rate at which the keeper may copy older entries, given its free disk space.
-  virtual uint64_t get_max_catch_up_bytes_per_second() const { return UINT64_MAX; }
+  // Returns whether the keeper has been exhausted for so long that the epochs which still have it cannot exclude it.
+  virtual bool is_needed_while_exhausted() const { return false; }
   // Returns whether the keeper's CPU load explains a high latency.
   virtual bool is_cpu_saturated() const { return false; }
   // Returns the recent share of time in which a hypervisor did not run the machine's CPUs.

@@ -403,11 +403,22 @@ TEST_F(ExcludedForShareTest, CopiesNoLogInAFailover) {
   EXPECT_FALSE(is_leader(keeper));
 }
 
-// See journal/bugs/excluded-keeper-copies-logs.md.
-TEST_F(ExcludedForShareTest, KnownIssueKeepsItsReserveWhileAPeerIsDown) {
+TEST_F(ExcludedForShareTest, KeepsItsReserveWhileAPeerIsDown) {
   simulator_.get_network().isolate_machine(leader);
   expect_appends_within(1s, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_used_bytes(), max_used_bytes), "max_used_bytes");
+  EXPECT_LE(get_used_bytes(), max_used_bytes);
+}
+
+// It removes its replicas after two minutes, is then replaced, and gets other partitions.
+TEST_F(ExcludedForShareTest, KeepsItsReserveUntilLongAfterItsReplacement) {
+  constexpr uint64_t kReserveBytes = 32 * kMiB;
+  for (int round = 0; round < 4; ++round) append_large_events("holder/window");
+  get_disk_faults(keeper) = {.capacity_bytes = 2 * kReserveBytes};
+  uint64_t peak_used_bytes = 0;
+  for (int step = 0; step < 2400; ++step, simulator_.run_for(100ms))
+    peak_used_bytes = std::max(peak_used_bytes, get_used_bytes());
+  EXPECT_LE(peak_used_bytes, kReserveBytes + 2 * kMiB);
+  expect_appends_within(1s, 5s);
 }
 
 TEST_F(ExcludedForShareTest, StopsCopyingNearItsReserveWhenItRejoins) {
@@ -462,6 +473,44 @@ TEST_F(OversizedCatchUpTest, RejoinsAfterTheEventsAreDeleted) {
   cluster_.get_host("keeper-0").process->kill();
   expect_appends_within(1s, 15s);
   EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
+}
+
+// The keeper's previous sample of its free space is 1 TiB.
+struct ShrinkingDiskTest : OversizedCatchUpTest {
+  void SetUp() override {
+    isolate_keeper_and_limit_disk();
+    get_disk_faults("keeper-0") = {};
+    simulator_.run_for(300ms);
+    simulator_.get_network().reconnect_machine("keeper-0");
+    ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes / 2; }));
+    get_disk_faults("keeper-0") = {.capacity_bytes = 2 * kReserveBytes};
+  }
+};
+
+TEST_F(ShrinkingDiskTest, CatchUpStopsAtTheReserve) {
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes + 2 * kMiB; }, 5s));
+}
+
+// One peer is down and the other cannot reach etcd, so only this keeper can claim an epoch.
+struct ClaimantCatchUpTest : OversizedCatchUpTest {
+  void SetUp() override {
+    isolate_keeper_and_limit_disk();
+    simulator_.run_for(300ms);
+    simulator_.get_network().reconnect_machine("keeper-0");
+    for (const char* name : {"keeper-1", "keeper-2"})
+      simulator_.get_network().cut_link(name, SimulatedMetadata::kMachineName);
+    simulator_.run_for(1s);
+    simulator_.get_network().isolate_machine("keeper-1");
+  }
+};
+
+TEST_F(ClaimantCatchUpTest, KeepsPartOfItsReserve) {
+  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes; }, 15s));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > 2 * kReserveBytes - kMiB; }, 15s));
+  EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("cannot sync its WAL"))));
+  simulator_.get_network().heal_all();
+  simulator_.run_for(10s);
+  expect_appends_within(1s, 5s);
 }
 
 // The parameter is whether the keeper restarts while its disk is full.

@@ -6,7 +6,7 @@
 
 namespace storylog {
 
-// Asks peers for the sizes of the logs that an excluded keeper has removed, and would copy if it rejoined.
+// Asks peers for the sizes of the logs that an excluded keeper would complete if it rejoined.
 class MissingLogs {
  public:
   explicit MissingLogs(ReplicationContext& context) : context_(context) {}

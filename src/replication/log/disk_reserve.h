@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace storylog {
@@ -9,5 +10,10 @@ struct DiskReserve {
   uint64_t used_bytes = 0;  // Zero unless the disk is nearly full.
   uint64_t free_bytes = 0;
 };
+
+inline DiskReserve divide_disk_reserve(uint64_t reserve_bytes, uint64_t available_bytes) {
+  const uint64_t free_bytes = std::min(available_bytes, reserve_bytes);
+  return {.used_bytes = reserve_bytes - free_bytes, .free_bytes = free_bytes};
+}
 
 }  // namespace storylog
