@@ -5,6 +5,7 @@
 #include <set>
 
 #include "core/coverage.h"
+#include "metadata/last_creation_keys.h"
 
 namespace storylog {
 namespace {
@@ -46,7 +47,8 @@ std::vector<BatchingStore::Request> BatchingStore::take_batch() {
     const Transaction& transaction = queued_requests_.front().transaction;
     bool has_conflict = false;
     for (const auto& [key, revision] : transaction.conditions) {
-      has_conflict |= writes.contains(key);
+      // A coordinator counts its own pending creations, so they need not see each other.
+      has_conflict |= writes.contains(key) && !key.starts_with(kLastCreationPrefix);
       size_bytes += key.size();
       ++condition_count;
     }

@@ -8,8 +8,8 @@
 
 namespace storylog {
 
-// Enforces the quota `story_count`. It also counts the stories whose records this coordinator is still writing, so
-// the quota is exact while one coordinator creates the chronicle's stories. See CreationDelegator.
+// Enforces the quota `story_count`. It also counts the stories whose records this coordinator is still writing.
+// CreationRounds accounts for the other coordinators.
 class StoryCountLimiter {
  public:
   explicit StoryCountLimiter(const CoordinatorContext& context) : context_(context) {}

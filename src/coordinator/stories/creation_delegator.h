@@ -17,7 +17,7 @@ namespace storylog {
 // A bounded number of a chronicle's requests are in flight, and the others wait here. So a burst does not overload the
 // creator, and the next creator repeats little work if the first one was only slow.
 //
-// Any coordinator may create any story. Only StoryCountLimiter needs the coordinators to agree on the creator.
+// Any coordinator may create any story.
 class CreationDelegator {
  public:
   explicit CreationDelegator(CoordinatorContext& context) : context_(context) {}

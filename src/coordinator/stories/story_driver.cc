@@ -10,6 +10,7 @@
 #include "core/coverage.h"
 #include "core/resource_share.h"
 #include "metadata/keys.h"
+#include "metadata/last_creation_keys.h"
 #include "metadata/retention.h"
 #include "metadata/unknown_time.h"
 
@@ -18,8 +19,23 @@ namespace {
 
 constexpr size_t kMaxPendingCallCount = 12288;
 constexpr int kMaxRetentionAttemptCount = 8;
+constexpr int kMaxCreationRoundCount = 32;
 
 }  // namespace
+
+struct StoryDriver::Creation {
+  std::string path;
+  std::optional<StorySettings> settings;
+  bool supplies_timestamps = false;
+  ChangeGuard guard;
+  Callback<StoryRecord> callback;
+  std::optional<UnknownTimeRecord> unknown_time;
+  std::optional<Revision> round_revision;  // From CreationRounds, for one transaction.
+  int round_count = 0;
+  // The outcome of the last call of try_make_new_record.
+  Result<void> reservation;
+  bool needs_round = false;
+};
 
 bool StoryDriver::Waiter::is_satisfied(const StoryRecord& record) const {
   return wait == Wait::kUntilCreated ? record.state != StoryState::kCreating : is_settled(record);
@@ -68,42 +84,80 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     return context_.node.runtime.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
   }
   ++pending_count;
-  const auto reservation = std::make_shared<Result<void>>();
-  const auto mutation = [=, this](const std::optional<UnknownTimeRecord>& unknown_time,
-                                  std::optional<StoryRecord>& record, Transaction& transaction) {
-    *reservation = {};
-    const bool is_path_free = !record || (settings && record->state == StoryState::kDeleted);
-    if (!is_path_free || context_.cluster.get_load_model().count_partitions_with_table_space() == 0) return false;
-    const uint64_t change_count = record ? record->change_count : 0;
-    *reservation =
-        guard.is_outdated(change_count) ? ChangeGuard::make_outdated_error() : story_limiter_.reserve_story(path);
-    if (!*reservation) return false;
-    const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
-    record = make_story_record(path, settings.value_or(StorySettings()));
-    record->expired_through = deleted_at;
-    record->change_count = change_count + 1;
-    record->unknown_ranges = context_.node.unknown_ranges;
-    if (supplies_timestamps) record->story.is_window_narrow = false;
-    if (unknown_time) {
-      record->story.may_repeat_claims = !unknown_time->allows_claims(chronicle);
-      record->earlier_unaccepted_range_count = unknown_time->count_earlier_unaccepted_ranges(chronicle);
+  const auto creation = std::make_shared<Creation>(Creation{path, settings, supplies_timestamps, guard, std::move(callback)});
+  if (context_.node.unknown_ranges.empty()) return write_new_record(creation, nullptr);
+  read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey,
+                                 scope_.bind([=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
+                                   if (!unknown_time) return finish_creation(creation, unknown_time.error());
+                                   creation->unknown_time = unknown_time->record;
+                                   write_new_record(creation, nullptr);
+                                 }));
+}
+
+void StoryDriver::write_new_record(const std::shared_ptr<Creation>& creation, Task on_updated) {
+  const auto mutation = [=, this](std::optional<StoryRecord>& record, Transaction& transaction) {
+    return try_make_new_record(*creation, record, transaction);
+  };
+  update_and_wait(creation->path, mutation,
+                  {.wait = Wait::kUntilCreated,
+                   .callback = std::bind_front(&StoryDriver::finish_creation, this, creation),
+                   .on_updated = std::move(on_updated)});
+}
+
+bool StoryDriver::try_make_new_record(Creation& creation, std::optional<StoryRecord>& record, Transaction& transaction) {
+  const std::string& path = creation.path;
+  const std::string chronicle(get_chronicle_name(path));
+  const std::optional<Revision> round_revision = std::exchange(creation.round_revision, std::nullopt);
+  creation.reservation = {};
+  creation.needs_round = false;
+  const bool is_path_free = !record || (creation.settings && record->state == StoryState::kDeleted);
+  if (!is_path_free || context_.cluster.get_load_model().count_partitions_with_table_space() == 0) return false;
+  const uint64_t change_count = record ? record->change_count : 0;
+  creation.reservation = creation.guard.is_outdated(change_count) ? ChangeGuard::make_outdated_error()
+                                                                  : story_limiter_.reserve_story(path);
+  if (!creation.reservation) return false;
+  if (!is_registry_path(path)) {
+    creation.needs_round = !round_revision && may_exceed_story_count(path);
+    if (creation.needs_round) {
+      story_limiter_.release_story(path);
+      return false;
     }
-    transaction.writes.push_back({make_story_path_key(record->story.id), serialize_versioned(StoryPathRecord{path})});
-    return true;
-  };
-  const auto on_created = [=, this, callback = std::move(callback)](Result<StoryRecord> record) {
-    if (--pending_creation_counts_[chronicle] == 0) pending_creation_counts_.erase(chronicle);
-    story_limiter_.release_story(path);
-    if (!*reservation) return callback(reservation->error());
-    if (record || record.error().code != ErrorCode::kNotFound) return callback(std::move(record));
-    callback(make_creation_error(path));
-  };
-  const auto create_record = [=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
-    if (!unknown_time) return on_created(unknown_time.error());
-    update_and_wait(path, std::bind_front(mutation, unknown_time->record), {Wait::kUntilCreated, on_created});
-  };
-  if (context_.node.unknown_ranges.empty()) return create_record(StoredRecord<UnknownTimeRecord>{});
-  read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey, scope_.bind(create_record));
+    if (round_revision) transaction.conditions.push_back({make_last_creation_key(chronicle), *round_revision});
+    transaction.writes.push_back({make_last_creation_key(chronicle), ""});
+  }
+  const Timestamp deleted_at = record ? record->deleted_at : Timestamp();
+  record = make_story_record(path, creation.settings.value_or(StorySettings()));
+  record->expired_through = deleted_at;
+  record->change_count = change_count + 1;
+  record->unknown_ranges = context_.node.unknown_ranges;
+  if (creation.supplies_timestamps) record->story.is_window_narrow = false;
+  if (const std::optional<UnknownTimeRecord>& unknown_time = creation.unknown_time) {
+    record->story.may_repeat_claims = !unknown_time->allows_claims(chronicle);
+    record->earlier_unaccepted_range_count = unknown_time->count_earlier_unaccepted_ranges(chronicle);
+  }
+  transaction.writes.push_back({make_story_path_key(record->story.id), serialize_versioned(StoryPathRecord{path})});
+  return true;
+}
+
+void StoryDriver::finish_creation(const std::shared_ptr<Creation>& creation, Result<StoryRecord> record) {
+  const std::string chronicle(get_chronicle_name(creation->path));
+  story_limiter_.release_story(creation->path);
+  const bool is_missing = !record && record.error().code == ErrorCode::kNotFound;
+  if (std::exchange(creation->needs_round, false) && (record || is_missing)) {
+    if (++creation->round_count > kMaxCreationRoundCount) {
+      return finish_creation(creation, make_error(ErrorCode::kUnavailable,
+                                                  "the creation of story {:?} conflicted with other coordinators {} times",
+                                                  creation->path, kMaxCreationRoundCount));
+    }
+    return creation_rounds_.queue_creation(chronicle, [=, this](const Result<Revision>& revision, const Task& on_finished) {
+      if (!revision) return finish_creation(creation, revision.error());
+      creation->round_revision = *revision;
+      write_new_record(creation, on_finished);
+    });
+  }
+  if (--pending_creation_counts_[chronicle] == 0) pending_creation_counts_.erase(chronicle);
+  if (!creation->reservation) return creation->callback(creation->reservation.error());
+  creation->callback(is_missing ? make_creation_error(creation->path) : std::move(record));
 }
 
 void StoryDriver::create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback) {
@@ -194,6 +248,7 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
   if (pending_call_count_ >= kMaxPendingCallCount * (is_registry_path(path) ? 2 : 1)) {
     const Error error =
         make_error(ErrorCode::kOverloaded, "the coordinator has {} pending story operations", pending_call_count_);
+    if (waiter.on_updated) context_.node.runtime.post_task(std::move(waiter.on_updated));
     return context_.node.runtime.post_task(scope_.bind(std::bind_front(std::move(waiter.callback), error)));
   }
   ++pending_call_count_;
@@ -202,8 +257,10 @@ void StoryDriver::update_and_wait(const std::string& path, RecordMutation<StoryR
     callback(std::move(record));
   };
   const Timestamp read_time = context_.node.clock.get_confirmed_time();
-  const auto on_updated = [this, path, read_time,
+  const Task on_written = std::exchange(waiter.on_updated, nullptr);
+  const auto on_updated = [this, path, read_time, on_written,
                            waiter = std::move(waiter)](const Result<const StoryRecord*>& record) {
+    if (on_written) on_written();
     if (!record) return waiter.callback(record.error());
     if (*record == nullptr) return waiter.callback(make_missing_story_error(path, nullptr));
     if ((*record)->pending_retention && waiter.applies_pending_retention) return apply_pending_retention(path, waiter);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/change_counts.h"
+#include "coordinator/quotas/creation_rounds.h"
 #include "coordinator/quotas/story_count_limiter.h"
 #include "coordinator/stories/creation_delegator.h"
 #include "coordinator/stories/story_operation.h"
@@ -30,7 +31,7 @@ class StoryDriver {
   // replaces a deleted story, unless `request.change_count` is outdated. Concurrent first appends share one creation.
   void create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback);
   // The same, unless the creator of the story's chronicle does so in time. A request with `settings` is delegated only
-  // if the quota `story_count` requires it.
+  // near the quota `story_count`, where the creations of two coordinators conflict.
   void delegate_or_create_story(const DelegateCreationRequest& request, const Callback<StoryRecord>& callback);
 
   // Applies `change` to the current record, and yields the record once `wait` is satisfied, or kNotFound.
@@ -49,9 +50,11 @@ class StoryDriver {
     Callback<StoryRecord> callback;
     bool may_delegate = false;  // An unfinished creation is first left to its creator.
     bool applies_pending_retention = true;
+    Task on_updated;  // Runs when the update of the record has ended, before the wait.
 
     bool is_satisfied(const StoryRecord& record) const;
   };
+  struct Creation;
   struct RunningOperation {
     std::shared_ptr<StoryOperation> operation;
     std::vector<Waiter> waiters;
@@ -59,6 +62,10 @@ class StoryDriver {
 
   void create_story(const std::string& path, const std::optional<StorySettings>& settings, bool supplies_timestamps,
                     const ChangeGuard& guard, Callback<StoryRecord> callback);
+  // `on_updated` may be empty.
+  void write_new_record(const std::shared_ptr<Creation>& creation, Task on_updated);
+  bool try_make_new_record(Creation& creation, std::optional<StoryRecord>& record, Transaction& transaction);
+  void finish_creation(const std::shared_ptr<Creation>& creation, Result<StoryRecord> record);
   // Returns whether the creation of `path` could exceed the quota `story_count` together with the pending creations of
   // all coordinators.
   bool may_exceed_story_count(const std::string& path);
@@ -77,6 +84,7 @@ class StoryDriver {
   size_t pending_call_count_ = 0;
   std::map<std::string, size_t> pending_creation_counts_;  // By chronicle.
   StoryCountLimiter story_limiter_{context_};
+  CreationRounds creation_rounds_{context_.node.runtime, context_.node.metadata, context_.stories.get_records()};
   CallbackScope scope_;
 };
 

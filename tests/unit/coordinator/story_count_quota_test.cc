@@ -2,8 +2,6 @@
 #include "schema/quota_messages.h"
 #include "unit/coordinator/cluster_fixture.h"
 
-#include <gtest/gtest-spi.h>
-
 namespace storylog {
 namespace {
 
@@ -67,13 +65,26 @@ TEST_F(StoryCountQuotaTest, CreationSucceedsWhileAnotherCoordinatorCannotReachEt
   }
 }
 
-TEST_F(StoryCountQuotaTest, KnownIssueHoldsWhileCoordinatorsCannotReachEachOther) {
+TEST_F(StoryCountQuotaTest, HoldsWhileCoordinatorsCannotReachEachOther) {
   for (size_t index = 0; index < kCoordinatorCount; ++index)
     simulator_.get_network().cut_link(get_coordinator_name(index),
                                       get_coordinator_name((index + 1) % kCoordinatorCount));
   simulator_.run_for(5s);
-  const size_t story_count = create_stories_concurrently();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(story_count, kMaxStoryCount), "story_count");
+  EXPECT_EQ(create_stories_concurrently(), kMaxStoryCount);
+}
+
+TEST_F(StoryCountQuotaTest, BurstNearTheQuotaSharesTransactions) {
+  constexpr size_t kStoryCount = 400;
+  ASSERT_THAT(call_coordinator(SetQuotaRequest{"lab", {.story_count = kStoryCount}}), Succeeds());
+  simulator_.run_for(3s);
+  for (size_t index = 0; index < 2 * kStoryCount; ++index)
+    send_request(index % kCoordinatorCount, CreateStoryRequest{make_path(index)});
+  simulator_.run_for(10s);
+  const KeyListing listing = simulator_.get_metadata().list_keys("story_paths/").value();
+  std::set<Revision> revisions;
+  for (const KeyValue& entry : listing.entries) revisions.insert(entry.revision);
+  EXPECT_EQ(listing.entries.size(), kStoryCount + 1);  // With the registry.
+  EXPECT_LT(revisions.size(), kStoryCount / 10);
 }
 
 }  // namespace

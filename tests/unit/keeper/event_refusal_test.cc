@@ -1,4 +1,5 @@
 // A cause that refuses some events of a request leaves the outcomes of the others unchanged.
+#include "schema/index_space_notice.h"
 #include "unit/keeper/keeper_fixture.h"
 
 namespace storylog::keeper {
@@ -21,6 +22,11 @@ class EventRefusalTest : public KeeperFixture {
     simulator_.run_for(10ms);
   }
 
+  void report_full_index() {
+    send_request_to_leader(IndexSpaceNotice{kFirstPartition, "keeper-1"});
+    simulator_.run_for(10ms);
+  }
+
   void report_loss() {
     const StoryWatermark watermark{story_.id, story_.created_at, false, simulator_.get_time()};
     ASSERT_THAT(call_leader(kFirstPartition, TrimStoriesRequest{kFirstPartition, {watermark}}), IsAccepted());
@@ -37,7 +43,7 @@ class EventRefusalTest : public KeeperFixture {
   Timestamp original_timestamp_;
 
  private:
-  void send_request_to_leader(const BackPressureNotice& notice) {
+  void send_request_to_leader(const auto& notice) {
     notifier_.notify(partitions_.at(kFirstPartition).route.keepers.front().address, notice);
   }
 
@@ -59,6 +65,25 @@ TEST_F(EventRefusalTest, StampBoundDefersOnlyNewEventsUntilTheDeadline) {
   request.deadline = simulator_.get_time();
   request.stamp_bound = request.deadline;
   expect_refused_around_duplicate(request, kDeadlinePassed);
+  EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
+}
+
+TEST_F(EventRefusalTest, NearlyFullIndexDefersASuffixOfABurst) {
+  report_full_index();
+  const AppendReply reply = *wait_for_reply(send_append(make_append_request(), make_events("burst", 1000)));
+  ASSERT_THAT(reply.outcomes, ElementsAre(testing::Field(&AppendOutcome::status, kStored),
+                                          testing::Field(&AppendOutcome::status, kDeferred)));
+  EXPECT_THAT(reply.deferral->message, testing::HasSubstr("keeper.memory_bytes on keeper-1"));
+  simulator_.run_for(500ms);
+  EXPECT_THAT(append_events(make_events("later", 1000)), testing::Each(Pair(kStored, _)));
+}
+
+TEST_F(EventRefusalTest, StampBoundAppliesToThePrefixBeforeDeferredEvents) {
+  report_full_index();
+  AppendRequest request = make_append_request();
+  request.stamp_bound = simulator_.get_time();
+  EXPECT_THAT(wait_for_reply(send_append(request, make_events("burst", 1000))),
+              IsRejected(RejectionReason::kStampBoundReached));
   EXPECT_THAT(read_final_ids(), ElementsAre("stored"));
 }
 
