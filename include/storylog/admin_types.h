@@ -89,7 +89,7 @@ struct NodeDescription {
   std::string zone;
   std::string machine;
   // The remaining fields are zero unless the node is a keeper.
-  uint32_t partition_count = 0;  // Of which it is a home.
+  uint32_t partition_count = 0;  // Of which it is an assignee.
   uint32_t led_partition_count = 0;
   double utilization = 0;          // The busy fraction of its event loop.
   uint64_t events_per_second = 0;  // That it stores as a leader.
@@ -112,7 +112,7 @@ struct StoryProgress {
 };
 
 struct ClusterStatus {
-  bool is_ready = false;  // Every live keeper has a partition, and every partition runs on all of its live homes.
+  bool is_ready = false;  // Every live keeper has a partition, and every partition runs on all of its live assignees.
   std::string balancer;   // The elected coordinator, or empty.
   RoleStatus keepers;
   RoleStatus mergers;

@@ -33,7 +33,7 @@ void ArchiveScan::add_story(const ArchivedStory& story, Timestamp start, const E
     VerdictTracker::Source remainder(tracker_, story.record.story.path, /*is_registry=*/false, {complete_through},
                                      end_);
     remainder.record_progress({complete_through}, complete_through);
-    return remainder.abandon_remainder();
+    return remainder.mark_remainder_unreadable();
   }
   const StoryIndex index = ++story_count_;
   const SegmentQuery query{{start}, end_, filter, selector_.get_selection()};

@@ -221,7 +221,7 @@ void ArchiveSource::append_pages(size_t max_bytes) {
     steps_.pop_front();
   }
   record_progress({steps_.empty() ? complete_through_ : steps_.front().start}, complete_through_);
-  if (steps_.empty() && !has_fetched_all()) abandon_remainder();
+  if (steps_.empty() && !has_fetched_all()) mark_remainder_unreadable();
   query_.start = get_fetch_position();
 }
 

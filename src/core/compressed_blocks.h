@@ -1,4 +1,5 @@
-// The compressed form of compacted log entries, and of those of releases before 0.3.0: a concatenation of independent blocks.
+// The compressed form of compacted log entries, and of those of releases before 0.3.0: a concatenation of independent
+// blocks.
 //
 //   uint16 content size | uint16 stored size | an LZ4 block, or the content itself if the two sizes are equal
 //

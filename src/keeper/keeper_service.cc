@@ -64,7 +64,7 @@ StateMachine& KeeperService::create_state_machine(PartitionId partition, Replica
 }
 
 void KeeperService::remove_state_machine(PartitionId partition) {
-  replicas_.at(partition).abandon_requests();
+  replicas_.at(partition).fail_requests();
   replicas_.erase(partition);
 }
 
@@ -198,7 +198,7 @@ size_t KeeperService::compute_index_bytes() const {
 
 KeeperLoad KeeperService::make_load_report() const {
   const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
-  // Spare CPU time that is spent on latency is no load.
+  // Standby CPU time that is spent on latency is no load.
   const double load_factor = context_.tick_selector.compute_load_factor();
   const double own_utilization = std::min(load_factor * cpu_meter.get_own_utilization(), 1.0);
   const double other_utilization = cpu_meter.get_cpu_utilization() - cpu_meter.get_own_utilization();

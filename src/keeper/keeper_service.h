@@ -23,9 +23,7 @@ class KeeperService final : public StateMachineHost {
   StateMachine& create_state_machine(PartitionId partition, ReplicatedLog& log) override;
   void remove_state_machine(PartitionId partition) override;
   ResourceLevel get_resource_level() const override { return resource_monitor_.get_resource_level(); }
-  bool is_needed_while_exhausted() const override {
-    return resource_monitor_.needs_back_pressure();
-  }
+  bool is_needed_while_exhausted() const override { return resource_monitor_.needs_back_pressure(); }
   void set_missing_log_bytes(uint64_t size_bytes) override { resource_monitor_.set_missing_log_bytes(size_bytes); }
   bool has_disk_space(uint64_t size_bytes) const override { return resource_monitor_.has_disk_space(size_bytes); }
   DiskReserve get_disk_reserve() const override { return resource_monitor_.get_disk_reserve(); }

@@ -58,7 +58,7 @@ void PartitionReplica::stop_leading() {
   leadership_->appender.reject_waiting_appends(make_not_leader_rejection());
   leadership_->id_owner.reject_waiting_requests(make_not_leader_rejection());
   leadership_->claims.reject_waiting_requests(make_not_leader_rejection());
-  leadership_->handoffs.abandon_handoffs();
+  leadership_->handoffs.fail_handoffs();
   leadership_.reset();
   partition_.state.drop_reservations();
 }
@@ -84,7 +84,7 @@ bool PartitionReplica::needs_compaction(const RetainedEvents& retained) const {
   return keeper::needs_compaction(partition_.state, retained);
 }
 
-void PartitionReplica::abandon_requests() {
+void PartitionReplica::fail_requests() {
   if (leadership_) stop_leading();
   const Rejection rejection = make_wrong_keeper_rejection("the keeper no longer holds the partition", get_route());
   feed_index_.reject_feeds(rejection);
@@ -282,7 +282,7 @@ void PartitionReplica::run_maintenance(Duration interval) {
     partition_.keeper.claims.coordinator_probe.continue_probing(/*is_leader=*/leadership_ != nullptr);
   if (!leadership_) return;
   if (std::optional<std::string> cause = find_stall_cause()) {
-    leadership_->proposer.abandon_replies();
+    leadership_->proposer.fail_replies();
     leadership_->appender.reject_waiting_appends(make_unavailable_rejection(std::move(*cause)));
   }
   partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());

@@ -76,7 +76,7 @@ class PartitionReplica final : public StateMachine {
   void run_maintenance(Duration interval);
   bool release_trimmed_memory() { return partition_.state.release_trimmed_memory(); }
   // Answers every waiting request, without calling the log, before the replica is removed.
-  void abandon_requests();
+  void fail_requests();
 
   const PartitionRoute& get_route() const { return route_watchers_.get_route(); }
   FeedIndex& get_feed_index() { return feed_index_; }

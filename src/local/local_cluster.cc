@@ -208,7 +208,7 @@ Result<void> LocalCluster::recover_metadata(bool keeps_tokens, bool accepts_unve
   const Result<RecoveryOutcome> outcome = launched ? run_recovery(*options, request) : launched.error();
   const Result<void> stopped = supervisor_.stop_nodes(has_started ? definition->nodes : etcd_members, kStopGracePeriod);
   if (!outcome) return outcome.error();
-  if (outcome->precautions.revoked_token_count > 0 && !outcome->was_finished_before) {
+  if (outcome->adjustments.revoked_token_count > 0 && !outcome->was_finished_before) {
     // The next start creates another one.
     std::error_code error;
     std::filesystem::remove(get_admin_credentials(directory_).token_file, error);

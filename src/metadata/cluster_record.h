@@ -18,7 +18,7 @@ constexpr const char* kClusterKey = "cluster";
 constexpr const char* kRolledBackKey = "rolled_back";
 
 // What a recovery has changed because its copy of the metadata may have been outdated.
-struct RecoveryPrecautions {
+struct RecoveryAdjustments {
   uint64_t revoked_token_count = 0;
   uint64_t removed_retention_count = 0;
   uint64_t suspended_retention_count = 0;
@@ -42,7 +42,7 @@ struct ClusterRecord {
   std::optional<RecoveryId> pending_recovery;
   // The last recovery that found no registered node's disk. The original cluster may still be running beside it.
   RecoveryId last_restore;
-  std::optional<RecoveryPrecautions> precautions;  // Of the last recovery.
+  std::optional<RecoveryAdjustments> adjustments;  // Of the last recovery.
   std::vector<DiskId> outdated_disks;              // They joined a recovery after they had missed an earlier one.
   // Only `storylog upgrade finalize` raises it. A node that does not support it refuses to run.
   ClusterVersion version = kFirstClusterVersion;
@@ -52,7 +52,7 @@ struct ClusterRecord {
   // Returns the id by which peers address the cluster. Stored data has `id`, which a restore preserves.
   ClusterId get_wire_id() const { return {id.value ^ last_restore.value}; }
 
-  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore), (5, precautions),
+  STORYLOG_FIELDS((1, id), (2, recoveries), (3, pending_recovery), (4, last_restore), (5, adjustments),
                   (6, outdated_disks), (95, version))
 };
 

@@ -52,7 +52,7 @@ inline std::string make_commit_mark_key(PartitionId partition) {
 }
 
 // Each keeper watches its own prefix. Whenever the balancer changes a PartitionRecord, the same transaction writes
-// the new record to the assignment key of every home, and deletes that key for every former home.
+// the new record to the assignment key of every assignee, and deletes that key for every former assignee.
 inline std::string make_assignment_prefix(std::string_view keeper_name) {
   return fmt::format("assignments/{}/", keeper_name);
 }

@@ -6,7 +6,7 @@
 
 namespace storylog {
 
-// Lists the members of the newest epoch, with the leader first, and then the other homes.
+// Lists the members of the newest epoch, with the leader first, and then the other assignees.
 inline PartitionRoute make_partition_route(const PartitionRecord& record, ClusterId cluster = {}) {
   PartitionRoute route{.partition = record.id, .cluster = cluster};
   if (!record.epochs.empty()) {
@@ -14,8 +14,8 @@ inline PartitionRoute make_partition_route(const PartitionRecord& record, Cluste
     for (const EpochMember& member : record.epochs.back().members) route.keepers.push_back(member.node);
     route.member_count = route.keepers.size();
   }
-  for (const NodeEndpoint& home : record.homes) {
-    if (std::ranges::count(route.keepers, home) == 0) route.keepers.push_back(home);
+  for (const NodeEndpoint& assignee : record.assignees) {
+    if (std::ranges::count(route.keepers, assignee) == 0) route.keepers.push_back(assignee);
   }
   return route;
 }

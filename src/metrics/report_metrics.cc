@@ -145,7 +145,8 @@ void add_report_metrics(MetricSet& metrics, const UsageReport& usage) {
 }
 
 void add_report_metrics(MetricSet& metrics, const ClusterStatus& status) {
-  metrics.add_sample("storylog_cluster_ready", "1 if every partition runs on all of its live homes.", status.is_ready);
+  metrics.add_sample("storylog_cluster_ready", "1 if every partition runs on all of its live assignees.",
+                     status.is_ready);
   metrics.add_sample("storylog_cluster_has_balancer", "1 if a coordinator holds the lease in etcd.",
                      !status.balancer.empty());
   metrics.add_sample("storylog_cluster_problems", "Problems that storylog status lists.", status.problems.size());

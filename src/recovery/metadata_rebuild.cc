@@ -77,8 +77,8 @@ class MetadataRebuild {
       if (auto applied = archive != nullptr ? apply_proven_expiries(*archive) : Result<void>(); !applied)
         return applied.error();
       stop_retentions();  // May remove the retentions, which apply_proven_expiries needs.
-      precautions_.kept_token_count = count_valid_tokens();
-      cluster.precautions = precautions_;
+      adjustments_.kept_token_count = count_valid_tokens();
+      cluster.adjustments = adjustments_;
     }
     if (!lost_partitions_.empty()) advance_saved_time();
     adopt_reported_time();
@@ -190,7 +190,7 @@ class MetadataRebuild {
     for (TokenRecord& token : image_.list_records<TokenRecord>(kTokenPrefix)) {
       if (token.description.revoked_at) continue;
       STORYLOG_LOG(kWarning, "revoking token id={}: the metadata may lack its revocation", token.description.id);
-      ++precautions_.revoked_token_count;
+      ++adjustments_.revoked_token_count;
       token.description.revoked_at = image_.get_known_through();
       image_.put_record(make_token_key(token.description.id), token);
     }
@@ -207,7 +207,7 @@ class MetadataRebuild {
       if (!record.retention || record.state >= StoryState::kDeleting) continue;
       record.expired_through = image_.compute_expired_through(record);
       record.is_retention_suspended = !input_.mirror->is_truncated;
-      ++(record.is_retention_suspended ? precautions_.suspended_retention_count : precautions_.removed_retention_count);
+      ++(record.is_retention_suspended ? adjustments_.suspended_retention_count : adjustments_.removed_retention_count);
       if (!record.is_retention_suspended) {
         STORYLOG_LOG(kWarning, "removing retention={} of story={:?}: a lost metadata object may have changed it",
                      *record.retention, record.story.path);
@@ -267,14 +267,15 @@ class MetadataRebuild {
       PartitionRecord& record = partitions[mirrored.id];
       if (get_active_epoch(record).number <= get_active_epoch(mirrored).number) record = mirrored;
       // The placement must agree with the mirror's assignments and node states.
-      record.homes = mirrored.homes;
-      record.spares = mirrored.spares;
+      record.assignees = mirrored.assignees;
+      record.standbys = mirrored.standbys;
     }
     for (auto& [id, record] : partitions) {
       if (!recorded.partitions.contains(id) && !has_surviving_keeper(record)) {
         STORYLOG_LOG(kWarning, "no disk of partition={} remains", id);
         lost_partitions_.insert(id);
-        record = {.id = id, .homes = record.homes, .spares = record.spares, .unrepaired_epoch = first_epoch};
+        record = {
+            .id = id, .assignees = record.assignees, .standbys = record.standbys, .unrepaired_epoch = first_epoch};
       }
       record.last_claimed_epoch = std::max(record.last_claimed_epoch, first_epoch);
       record.claimant = {};
@@ -283,7 +284,8 @@ class MetadataRebuild {
         if (!has_reported(input_, name) && !is_declared_lost(record, name)) record.lost_nodes.push_back(name);
       }
       image_.put_record(make_partition_key(id), record);
-      for (const NodeEndpoint& home : record.homes) image_.put_record(make_assignment_key(home.name, id), record);
+      for (const NodeEndpoint& assignee : record.assignees)
+        image_.put_record(make_assignment_key(assignee.name, id), record);
     }
   }
 
@@ -405,7 +407,7 @@ class MetadataRebuild {
   std::set<PartitionId> lost_partitions_;
   Result<std::map<StoryId, Timestamp>> deletions_ = std::map<StoryId, Timestamp>();
   std::map<SegmentFileId, Extent> unconfirmed_files_;
-  RecoveryPrecautions precautions_;
+  RecoveryAdjustments adjustments_;
   Duration start_delay_{};
 };
 

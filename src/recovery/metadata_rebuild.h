@@ -41,7 +41,7 @@ struct RecoveryOutput {
 
 // Requires a mirror and no missing nodes. Restores every key of the mirror, with these changes:
 // - A node that has not reported is removed as lost. Its name is readmitted unless `lost_nodes` names it.
-// - If the mirror may be outdated, tokens are revoked and retentions stop; see RecoveryPrecautions.
+// - If the mirror may be outdated, tokens are revoked and retentions stop; see RecoveryAdjustments.
 // - A partition has the highest epoch that any keeper recorded, and its later epochs get numbers that no earlier
 //   generation used. One of which no disk remains starts anew, and a coordinator restores its shards with a lost range.
 // - The catalog names the segment files that exist.

@@ -125,7 +125,7 @@ RecoveryDriver::RecoveryDriver(Runtime& runtime, MetadataStore& store, ObjectSto
 
 void RecoveryDriver::release_ownership(const Task& on_done) {
   const Revision claim = claim_;
-  abandon_ownership();
+  reset_ownership();
   tick_timer_.reset();
   if (!claim) return runtime_.post_task(on_done);
   store_.commit_transaction({{make_pending_condition(cluster_), {kOwnerKey, claim}}, {{kOwnerKey, std::nullopt}}},
@@ -162,7 +162,7 @@ void RecoveryDriver::claim_ownership(Revision previous_claim) {
                             }));
 }
 
-void RecoveryDriver::abandon_ownership() {
+void RecoveryDriver::reset_ownership() {
   scope_.cancel_callbacks();
   attempt_timer_->cancel();
   claim_ = {};
@@ -267,7 +267,7 @@ void RecoveryDriver::read_report(const KeyValue& header_entry, const Callback<vo
   };
   const auto on_decoded = [=, this](Result<NodeReport> report) {
     if (!report) return on_done(make_error(ErrorCode::kUnavailable, "cannot read {}: {}", key, report.error().message));
-    if (std::ranges::count(report->recoveries, cluster_.record->pending_recovery) == 0) return abandon_ownership();
+    if (std::ranges::count(report->recoveries, cluster_.record->pending_recovery) == 0) return reset_ownership();
     if (report->mirror) input_.offer_mirror(std::exchange(*report->mirror, {}));
     input_.reports.emplace(key, std::move(*report));
     on_done({});
@@ -461,7 +461,7 @@ void RecoveryDriver::commit_as_owner(Transaction transaction, const Callback<voi
   store_.commit_transaction(std::move(transaction),
                             scope_.bind([this, callback](const Result<std::optional<Revision>>& revision) {
                               if (!revision) return callback(revision.error());
-                              *revision ? callback({}) : abandon_ownership();
+                              *revision ? callback({}) : reset_ownership();
                             }));
 }
 

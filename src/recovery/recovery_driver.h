@@ -36,7 +36,7 @@ class RecoveryDriver {
   void handle_tick();
   void observe_owner();
   void claim_ownership(Revision previous_claim);
-  void abandon_ownership();
+  void reset_ownership();
 
   // The steps of one attempt, in order.
   void start_attempt();

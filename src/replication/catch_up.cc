@@ -175,7 +175,8 @@ void CatchUp::store_entries(const FetchedEntries& fetched, Duration fetch_durati
     size_bytes += entry.content.get_stored_bytes().size();
   }
   state_.schedule_update();
-  const Duration transfer_time(size_bytes * std::nano::den / std::max<uint64_t>(context.options.catch_up_bytes_per_second, 1));
+  const Duration transfer_time(size_bytes * std::nano::den /
+                               std::max<uint64_t>(context.options.catch_up_bytes_per_second, 1));
   const MonotonicTime now = context.get_monotonic_time();
   const Duration pause = is_paced() && !fetched.entries.empty()
                              ? pacer_.record_fetch(fetched.entries.size(), size_bytes, fetch_duration)

@@ -160,11 +160,11 @@ void Replica::run_maintenance() {
     data_loss_.reset();
     failure_detector_.cancel_postponement();
   }
-  // A replica that is not caught up starts no reconfiguration, so only this probe tells a spare that it was replaced.
+  // A replica that is not caught up starts no reconfiguration, so only this probe tells a standby that it was replaced.
   if (needs_log() && (is_caught_up() || failure_detector_.has_working_leader())) {
     removal_probe_.reset();
   } else if (!removal_probe_ || removal_probe_->is_finished()) {
-    removal_probe_ = std::make_unique<PeerProbe>(state_, state_.key.get_record().homes);
+    removal_probe_ = std::make_unique<PeerProbe>(state_, state_.key.get_record().assignees);
   }
 }
 
@@ -188,7 +188,7 @@ void Replica::check_leadership() {
     start_reconfiguration(ReconfigurationCause::kLossAccepted);
   } else if (leader_->has_failed_follower()) {
     start_reconfiguration(ReconfigurationCause::kFollowerFailed);
-  } else if (!has_home_members(state_.key.get_record()) || leader_->has_displaceable_follower()) {
+  } else if (!has_assignee_members(state_.key.get_record()) || leader_->has_displaceable_follower()) {
     start_reconfiguration(ReconfigurationCause::kMembersDiffer);
   } else {
     return;
@@ -217,10 +217,10 @@ bool Replica::is_member_or_proposed() const {
 }
 
 bool Replica::has_role() const {
-  return is_member_or_proposed() || is_home(state_.key.get_record(), state_.get_node_name());
+  return is_member_or_proposed() || is_assignee(state_.key.get_record(), state_.get_node_name());
 }
 
-// An excluded home receives no trims, so only the removal of its replica frees its memory and disk space.
+// An excluded assignee receives no trims, so only the removal of its replica frees its memory and disk space.
 // A record from a peer may precede an epoch that has this keeper's previous incarnation as a member.
 bool Replica::needs_log() const {
   const bool may_be_excluded =
@@ -269,7 +269,7 @@ Result<FenceReply> Replica::handle_fence(const FenceRequest& request) {
   // An attempt of this keeper whose epoch is being fenced sees the later claim and ends before it commits anything.
   update_role();
   if (leader_) {
-    apply_committed_entries();  // Spares clients a retry of the appends that are already committed.
+    apply_committed_entries();  // Standbys clients a retry of the appends that are already committed.
     if (leader_) stop_leading();
   }
   failure_detector_.postpone_failover(state_.context.options.failover_timeout + state_.context.link_delay);
@@ -316,7 +316,7 @@ Result<void> Replica::check_readable() const {
 bool Replica::is_replaceable() const {
   const PartitionRecord& record = state_.key.get_record();
   const std::string& name = state_.get_node_name();
-  if (is_home(record, name) && std::ranges::count(record.replaceable_homes, name) == 0) return false;
+  if (is_assignee(record, name) && std::ranges::count(record.replaceable_assignees, name) == 0) return false;
   if (leader_) return leader_->are_members_normal_except(name);
   return !state_.is_member() || follower_.has_normal_peers();
 }

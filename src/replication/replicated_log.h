@@ -108,8 +108,8 @@ class ReplicatedLog {
   // Returns PartitionRecord::unrepaired_epoch. A leader never sees zero too early.
   virtual Epoch get_unrepaired_epoch() const = 0;
 
-  // Returns false if this keeper is a home and no other can replace it, or if it is a member and another one was last
-  // known to be above ResourceLevel::kNormal.
+  // Returns false if this keeper is an assignee and no other can replace it, or if it is a member and another one was
+  // last known to be above ResourceLevel::kNormal.
   virtual bool is_replaceable() const = 0;
   // If this keeper leads and can commit without the exhausted follower, sends it no entries for a short time and
   // returns true. Unlike a change of members, that needs no metadata store.

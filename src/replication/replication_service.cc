@@ -185,13 +185,13 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     return replica;
   }
 
-  // A spare tests this keeper's address only while the members are too few.
+  // A standby tests this keeper's address only while the members are too few.
   std::vector<NodeEndpoint> list_peers() {
     std::vector<NodeEndpoint> peers;
     for (auto& [partition, replica] : replicas_) {
       const PartitionRecord& record = replica.get_state().key.get_record();
       for (const NodeEndpoint& keeper : list_eligible_keepers(record)) {
-        const bool is_needed = is_home(record, keeper.name) || !has_home_members(record);
+        const bool is_needed = is_assignee(record, keeper.name) || !has_assignee_members(record);
         if (is_needed && keeper.name != context_.node.self.name && !contains_node(peers, keeper.name))
           peers.push_back(keeper);
       }

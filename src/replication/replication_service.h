@@ -24,7 +24,8 @@ class StateMachineHost {
   virtual ResourceLevel get_resource_level() const { return ResourceLevel::kNormal; }
   // Returns whether the keeper must free memory or disk space by removing the replicas of the epochs that it has left.
   virtual bool must_remove_replicas() const { return get_resource_level() == ResourceLevel::kExhausted; }
-  // Reports the size of the entries that an exhausted keeper lacks. The keeper should stay at kExhausted until they fit on its disk.
+  // Reports the size of the entries that an exhausted keeper lacks. The keeper should stay at kExhausted until they fit
+  // on its disk.
   virtual void set_missing_log_bytes(uint64_t /*size_bytes*/) {}
   // Returns whether the disk has `size_bytes` of free space above its reserve.
   virtual bool has_disk_space(uint64_t /*size_bytes*/) const { return true; }

@@ -37,8 +37,8 @@ struct PartitionRecord {
   static constexpr uint8_t kFormatVersion = 1;
 
   PartitionId id;
-  std::vector<NodeEndpoint> homes;      // Three, or two on two machines. The first is the preferred leader.
-  std::vector<NodeEndpoint> spares;     // Keepers that join an epoch when only one home is available.
+  std::vector<NodeEndpoint> assignees;  // Three, or two on two machines. The first is the preferred leader.
+  std::vector<NodeEndpoint> standbys;   // Keepers that join an epoch when only one assignee is available.
   std::vector<std::string> lost_nodes;  // Declared lost by an operator; each counts as an empty fence reply.
   Epoch last_claimed_epoch;
   std::vector<EpochRecord> epochs;  // The last is active. Empty until the first activation.
@@ -49,13 +49,13 @@ struct PartitionRecord {
   Epoch unrepaired_epoch;
   uint64_t salvage_number =
       0;  // Rises with each claim while a loss is accepted, and selects an unused range of indexes.
-  std::vector<std::string> replaceable_homes;  // Another available keeper could become a home in their place.
-  // Applies to the members of new epochs. It becomes the cluster's once no two homes share one.
+  std::vector<std::string> replaceable_assignees;  // Another available keeper could become an assignee in their place.
+  // Applies to the members of new epochs. It becomes the cluster's once no two assignees share one.
   FailureDomain failure_domain = FailureDomain::kMachine;
 
-  STORYLOG_FIELDS((1, id), (2, homes), (3, spares), (4, lost_nodes), (5, last_claimed_epoch), (6, epochs),
+  STORYLOG_FIELDS((1, id), (2, assignees), (3, standbys), (4, lost_nodes), (5, last_claimed_epoch), (6, epochs),
                   (7, claimant), (8, trim_index), (20, accepted_loss_epoch), (21, unrepaired_epoch),
-                  (22, salvage_number), (30, replaceable_homes), (150, failure_domain))
+                  (22, salvage_number), (30, replaceable_assignees), (150, failure_domain))
 };
 
 }  // namespace storylog

@@ -82,14 +82,14 @@ class RecoveryCommand {
   }
 
   void report_finished_recovery(const ClusterRecord& record, bool was_finished_before) {
-    const RecoveryPrecautions precautions = record.precautions.value_or(RecoveryPrecautions{});
-    if (precautions.kept_token_count > 0 && !request_.lost_nodes.keeps_tokens) {
+    const RecoveryAdjustments adjustments = record.adjustments.value_or(RecoveryAdjustments{});
+    if (adjustments.kept_token_count > 0 && !request_.lost_nodes.keeps_tokens) {
       return finish_command(make_error(ErrorCode::kInvalidArgument,
                                        "the recovery has already finished with --keep-tokens, and kept {} tokens; "
                                        "revoke them with `storylog token revoke`, or repeat the command with the flag",
-                                       precautions.kept_token_count));
+                                       adjustments.kept_token_count));
     }
-    finish_command(RecoveryOutcome{.was_finished_before = was_finished_before, .precautions = precautions});
+    finish_command(RecoveryOutcome{.was_finished_before = was_finished_before, .adjustments = adjustments});
   }
 
   void retry_step(void (RecoveryCommand::*step)(), const Error& error) {

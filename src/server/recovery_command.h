@@ -18,7 +18,7 @@ struct RecoveryRequest {
 struct RecoveryOutcome {
   bool was_finished_before = false;
   std::optional<RecoveryProgress> progress;  // Absent if the recovery is finished.
-  RecoveryPrecautions precautions;
+  RecoveryAdjustments adjustments;
 };
 
 // Starts or resumes the recovery of the etcd that `options` name, and takes part in it. Blocks. The mergers finish a

@@ -46,7 +46,7 @@ struct ClaimLossTest : ClaimTest, testing::WithParamInterface<uint32_t> {
   }
 
   // Sends the request with which a coordinator starts an acceptance.
-  Result<EmptyReply> abandon_segments() {
+  Result<EmptyReply> mark_segments_lost() {
     const StoryLayout layout = call_coordinator(ResolveStoryRequest{kStory}).layout;
     std::optional<Result<EmptyReply>> reply;
     second.get_rpc_client().call(layout.mergers.at(0).address,
@@ -100,7 +100,7 @@ TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
 TEST_P(ClaimLossTest, InterruptedAcceptanceRefusesClaimsUntilItIsRepeated) {
   renew_claim(2, 0ms);
   lose_merged_files();
-  ASSERT_TRUE(abandon_segments());
+  ASSERT_TRUE(mark_segments_lost());
   for (const uint32_t shard_count : {3, 1}) {
     ASSERT_THAT(take_claim(second, "second"), FailsWith(ErrorCode::kDataLoss));
     ASSERT_THAT(update_claim(first, ClaimAction::kFinish), FailsWith(ErrorCode::kDataLoss));
@@ -118,7 +118,7 @@ TEST_P(ClaimLossTest, MergerAbandonsNoSegmentUnlessTheShardsKnow) {
   for (const char* merger : {"merger-0", "merger-1"}) {
     for (const char* keeper : {"keeper-0", "keeper-1", "keeper-2"}) simulator.get_network().cut_link(merger, keeper);
   }
-  EXPECT_THAT(abandon_segments(), FailsWith(ErrorCode::kUnavailable));
+  EXPECT_THAT(mark_segments_lost(), FailsWith(ErrorCode::kUnavailable));
 }
 
 TEST_P(ClaimLossTest, MergerAnnouncesALossAcrossACutLinkToTheLeader) {
@@ -127,7 +127,7 @@ TEST_P(ClaimLossTest, MergerAnnouncesALossAcrossACutLinkToTheLeader) {
   const PartitionId partition = call_coordinator(ResolveStoryRequest{kStory}).layout.shards.front().partition;
   for (const char* merger : {"merger-0", "merger-1"})
     simulator.get_network().cut_link(merger, first.find_route(partition)->keepers.front().name);
-  const Result<EmptyReply> reply = abandon_segments();
+  const Result<EmptyReply> reply = mark_segments_lost();
   EXPECT_TRUE(reply) << reply.error().message;
 }
 

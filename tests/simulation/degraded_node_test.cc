@@ -90,7 +90,7 @@ class DegradedNodeTest : public testing::Test {
     expect_appends_within(kMaxFreeze, 15s);
     EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
     for (const PartitionRecord& partition : list_partitions())
-      EXPECT_EQ(partition.epochs.back().members.front().node.name, partition.homes.front().name);
+      EXPECT_EQ(partition.epochs.back().members.front().node.name, partition.assignees.front().name);
   }
 
   Duration get_longest_freeze() const {
@@ -258,12 +258,12 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
     return *layout.value();
   }
 
-  std::vector<std::string> list_holder_homes(const std::string& chronicle) {
+  std::vector<std::string> list_holder_assignees(const std::string& chronicle) {
     const StoryLayout layout = resolve_story(chronicle + "/window");
     std::vector<std::string> names;
     for (const PartitionRecord& partition : list_partitions()) {
       if (partition.id != layout.shards.front().partition) continue;
-      for (const NodeEndpoint& home : partition.homes) names.push_back(home.name);
+      for (const NodeEndpoint& assignee : partition.assignees) names.push_back(assignee.name);
     }
     return names;
   }
@@ -290,19 +290,19 @@ class SmallKeeperDiskTest : public DegradedNodeTest {
   }
 };
 
-struct SmallDiskWithSpareTest : SmallKeeperDiskTest {
-  SmallDiskWithSpareTest() : SmallKeeperDiskTest(6) {}
+struct SmallDiskWithStandbyTest : SmallKeeperDiskTest {
+  SmallDiskWithStandbyTest() : SmallKeeperDiskTest(6) {}
 };
 
-struct SmallDiskWithoutSpareTest : SmallKeeperDiskTest {
-  SmallDiskWithoutSpareTest() : SmallKeeperDiskTest(3) {}
+struct SmallDiskWithoutStandbyTest : SmallKeeperDiskTest {
+  SmallDiskWithoutStandbyTest() : SmallKeeperDiskTest(3) {}
 };
 
-struct SmallDiskWithColocatedSpareTest : SmallKeeperDiskTest {
-  SmallDiskWithColocatedSpareTest() : SmallKeeperDiskTest(4, {{"keeper-2", "shared"}, {"keeper-3", "shared"}}) {}
+struct SmallDiskWithColocatedStandbyTest : SmallKeeperDiskTest {
+  SmallDiskWithColocatedStandbyTest() : SmallKeeperDiskTest(4, {{"keeper-2", "shared"}, {"keeper-3", "shared"}}) {}
 };
 
-TEST_F(SmallDiskWithSpareTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
+TEST_F(SmallDiskWithStandbyTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
   const std::string keeper = limit_disk_for_chronicle("c");
   expect_appends_within(1s, 500ms);
   EXPECT_THAT(operator_.fetch_problems(), Contains(HasSubstr("exceeds its share of the disk on " + keeper)));
@@ -310,9 +310,9 @@ TEST_F(SmallDiskWithSpareTest, RoutesAroundDiskThatIsTooSmallForTheUnpublishedEv
   for (const PartitionRecord& partition : list_partitions()) EXPECT_EQ(partition.epochs.back().members.size(), 3);
 }
 
-TEST_F(SmallDiskWithoutSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
+TEST_F(SmallDiskWithoutStandbyTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
 
-TEST_F(SmallDiskWithoutSpareTest, KnownIssueRoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
+TEST_F(SmallDiskWithoutStandbyTest, KnownIssueRoutesAroundDiskThatIsTooSmallForTheUnpublishedEvents) {
   limit_disk_for_chronicle("c");
   const AppendStatistics statistics = measure_appends(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(statistics.errors.empty() && statistics.max_latency <= 1s), "errors");
@@ -326,7 +326,7 @@ INSTANTIATE_TEST_SUITE_P(SecondsApart, TwoSmallDisksTest, testing::Values(0, 3))
 
 TEST_P(TwoSmallDisksTest, BothKeepTheirReplicasAndRefuseOnlyTheHolder) {
   const std::string first_keeper = limit_disk_for_chronicle("holder");
-  std::vector<std::string> peers = list_holder_homes("holder");
+  std::vector<std::string> peers = list_holder_assignees("holder");
   ASSERT_EQ(std::erase(peers, first_keeper), 1);
   const std::string& second_keeper = peers.front();
   const std::vector<PartitionId> first_replicas = list_replicas(first_keeper);
@@ -352,17 +352,17 @@ TEST_P(TwoSmallDisksTest, BothKeepTheirReplicasAndRefuseOnlyTheHolder) {
   expect_appends_within(1s, 60s);
 }
 
-TEST_F(SmallDiskWithSpareTest, FullKeeperCreatesNoReplicaWhenAPeerFails) {
-  const std::vector<NodeEndpoint> homes = list_partitions().front().homes;
-  get_disk_faults(homes[0].name).max_available_bytes = 400 * kMiB;
+TEST_F(SmallDiskWithStandbyTest, FullKeeperCreatesNoReplicaWhenAPeerFails) {
+  const std::vector<NodeEndpoint> assignees = list_partitions().front().assignees;
+  get_disk_faults(assignees[0].name).max_available_bytes = 400 * kMiB;
   simulator_.run_for(5s);
-  ASSERT_THAT(list_replicas(homes[0].name), IsEmpty());
-  simulator_.get_network().isolate_machine(homes[1].name);
+  ASSERT_THAT(list_replicas(assignees[0].name), IsEmpty());
+  simulator_.get_network().isolate_machine(assignees[1].name);
   expect_appends_within(1s, 15s);
-  EXPECT_THAT(list_replicas(homes[0].name), IsEmpty());
+  EXPECT_THAT(list_replicas(assignees[0].name), IsEmpty());
 }
 
-TEST_F(SmallDiskWithSpareTest, KeeperThatStaysOutForAShareRemovesItsOutdatedReplicas) {
+TEST_F(SmallDiskWithStandbyTest, KeeperThatStaysOutForAShareRemovesItsOutdatedReplicas) {
   scenario_.node_options.coordinator.replace_after = 30min;
   for (const char* name : {"coordinator-0", "coordinator-1"}) cluster_.get_host(name).process->kill();
   simulator_.run_for(15s);
@@ -376,15 +376,15 @@ TEST_F(SmallDiskWithSpareTest, KeeperThatStaysOutForAShareRemovesItsOutdatedRepl
 }
 
 // One keeper is out for a holder's share, and has missed more of the holder's events than its disk has room for.
-struct ExcludedForShareTest : SmallDiskWithSpareTest {
+struct ExcludedForShareTest : SmallDiskWithStandbyTest {
   void SetUp() override {
     simulator_.run_for(2s);
     for (int round = 0; round < 4; ++round) append_large_events("holder/window");
     ASSERT_THAT(operator_.fetch_problems(), Contains(HasSubstr(keeper + " is excluded")));
     max_used_bytes = get_used_bytes() + kMiB;
-    const std::vector<std::string> homes = list_holder_homes("holder");
+    const std::vector<std::string> assignees = list_holder_assignees("holder");
     for (const PartitionRecord& partition : list_partitions()) {
-      if (std::ranges::equal(partition.homes, homes, {}, &NodeEndpoint::name))
+      if (std::ranges::equal(partition.assignees, assignees, {}, &NodeEndpoint::name))
         leader = partition.epochs.back().members.front().node.name;
     }
   }
@@ -435,7 +435,7 @@ TEST_F(ExcludedForShareTest, StopsCopyingNearItsReserveWhenItRejoins) {
 }
 
 // One of three keepers has missed 60 MiB, and starts to copy them with 8 MiB of free space above its reserve.
-struct OversizedCatchUpTest : SmallDiskWithoutSpareTest {
+struct OversizedCatchUpTest : SmallDiskWithoutStandbyTest {
   static constexpr uint64_t kReserveBytes = 8 * kMiB;
 
   void SetUp() override {
@@ -567,7 +567,7 @@ TEST_F(RequiredCatchUpTest, AcceptsAppendsAfterTheEventsAreDeleted) {
   expect_appends_within(1s, 5s);
 }
 
-TEST_F(SmallDiskWithColocatedSpareTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
+TEST_F(SmallDiskWithColocatedStandbyTest, KeepsItsReplicasAndRefusesOnlyTheHolder) { expect_refusal_of_holder_only(); }
 
 TEST_F(DegradedNodeTest, ContinuesWithoutEtcdUnlessAFullFollowerIsNeeded) {
   const auto is_led_by = [&](size_t index, const std::string& name) {
@@ -618,7 +618,7 @@ TEST_P(DegradedKeeperTest, ErrorsNameTheDisksThatAnotherProgramHasFilled) {
   expect_appends_within(kMaxFreeze, 2s);
 }
 
-TEST_F(DegradedNodeTest, ReplacesHomeWhoseDiskStaysFull) {
+TEST_F(DegradedNodeTest, ReplacesAssigneeWhoseDiskStaysFull) {
   get_disk_faults("keeper-0").max_available_bytes = 400 * kMiB;
   expect_appends_within(kMaxFreeze, scenario_.node_options.coordinator.replace_after + 10s);
   for (const PartitionRecord& partition : list_partitions()) EXPECT_EQ(partition.epochs.back().members.size(), 3);

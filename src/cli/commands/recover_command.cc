@@ -17,21 +17,21 @@ struct RecoverArguments {
   bool is_insecure = false;
 };
 
-std::string describe_precautions(const RecoveryPrecautions& precautions) {
+std::string describe_adjustments(const RecoveryAdjustments& adjustments) {
   std::string text;
-  if (precautions.revoked_token_count > 0) {
+  if (adjustments.revoked_token_count > 0) {
     text += fmt::format("\n{} tokens were revoked, because the metadata may lack a revocation. Create new ones.",
-                        precautions.revoked_token_count);
+                        adjustments.revoked_token_count);
   }
-  if (precautions.removed_retention_count > 0) {
+  if (adjustments.removed_retention_count > 0) {
     text += fmt::format(
         "\nThe retention of {} stories was removed, because a lost metadata object may have changed it. Set it again.",
-        precautions.removed_retention_count);
+        adjustments.removed_retention_count);
   }
-  if (precautions.suspended_retention_count > 0) {
+  if (adjustments.suspended_retention_count > 0) {
     text +=
         fmt::format("\nThe retention of {} stories is suspended until `story accept-loss` or `story set-retention`.",
-                    precautions.suspended_retention_count);
+                    adjustments.suspended_retention_count);
   }
   return text;
 }
@@ -67,11 +67,11 @@ ExitStatus run_recover_command(const RecoverArguments& arguments, Output& output
   json::object result = {{"finished", !outcome->progress},
                          {"missing_nodes", json::array(missing_nodes.begin(), missing_nodes.end())}};
   if (outcome->progress && !outcome->progress->obstacle.empty()) result["obstacle"] = outcome->progress->obstacle;
-  const auto& [revoked_count, removed_count, suspended_count, kept_count] = outcome->precautions;
+  const auto& [revoked_count, removed_count, suspended_count, kept_count] = outcome->adjustments;
   if (revoked_count > 0) result["revoked_token_count"] = revoked_count;
   if (removed_count > 0) result["removed_retention_count"] = removed_count;
   if (suspended_count > 0) result["suspended_retention_count"] = suspended_count;
-  output.write_result(result, describe_outcome(*outcome) + describe_precautions(outcome->precautions));
+  output.write_result(result, describe_outcome(*outcome) + describe_adjustments(outcome->adjustments));
   return ExitStatus::kSuccess;
 }
 

@@ -48,12 +48,12 @@ SpoolMonitor::Decision SpoolMonitor::check_progress(MonotonicTime now, const Obs
 
 void SpoolMonitor::handle_progress() {
   stalled_time_ = full_time_ = {};
-  abandoned_flush_time_.reset();
+  unfinished_flush_time_.reset();
 }
 
 Duration SpoolMonitor::compute_flush_deadline(MonotonicTime now) const {
-  if (!abandoned_flush_time_) return get_running_time(now) + kOutageTimeout;
-  return get_running_time(now) + std::min(kOutageTimeout, (now - *abandoned_flush_time_) / kFlushTimeDivisor);
+  if (!unfinished_flush_time_) return get_running_time(now) + kOutageTimeout;
+  return get_running_time(now) + std::min(kOutageTimeout, (now - *unfinished_flush_time_) / kFlushTimeDivisor);
 }
 
 }  // namespace storylog::client

@@ -52,7 +52,7 @@ class SpoolMonitor {
     return deadline - get_running_time(now) < kCheckInterval;
   }
   // Records that a flush has returned without its results, which shortens the later flushes of the same outage.
-  void abandon_flush(MonotonicTime now) { abandoned_flush_time_ = now; }
+  void record_unfinished_flush(MonotonicTime now) { unfinished_flush_time_ = now; }
 
  private:
   Duration get_running_time(MonotonicTime now) const;
@@ -64,7 +64,7 @@ class SpoolMonitor {
   Duration idle_time_{};
   Duration stalled_time_{};
   Duration full_time_{};
-  std::optional<MonotonicTime> abandoned_flush_time_;  // The last one of this outage.
+  std::optional<MonotonicTime> unfinished_flush_time_;  // The last one of this outage.
 };
 
 }  // namespace storylog::client

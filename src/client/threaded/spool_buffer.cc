@@ -434,7 +434,7 @@ void SpoolBuffer::run_waiters() {
     if (!has_sent_through(waiter.end_offset)) {
       if (!monitor_.has_flush_timed_out(waiter.deadline, get_monotonic_time())) return false;
       confirm_outage();
-      monitor_.abandon_flush(get_monotonic_time());
+      monitor_.record_unfinished_flush(get_monotonic_time());
     }
     waiter.task();
     return true;

@@ -10,8 +10,8 @@ namespace storylog {
 namespace {
 
 constexpr int kMaxSkippedRoundCount = 8;
-// A change writes the record and the homes' assignments, and deletes at most one assignment.
-constexpr size_t kMaxChangeCount = Transaction::kMaxOperationCount / (kHomeCount + 2);
+// A change writes the record and the assignees' assignments, and deletes at most one assignment.
+constexpr size_t kMaxChangeCount = Transaction::kMaxOperationCount / (kAssigneeCount + 2);
 
 void add_partition_change(Transaction& transaction, const StoredRecord<PartitionRecord>& stored,
                           const PartitionRecord& partition) {
@@ -19,20 +19,20 @@ void add_partition_change(Transaction& transaction, const StoredRecord<Partition
   const std::string value = serialize_versioned(partition);
   transaction.conditions.push_back({key, stored.revision});
   transaction.writes.push_back({key, value});
-  for (const NodeEndpoint& home : partition.homes) {
-    transaction.writes.push_back({make_assignment_key(home.name, partition.id), value});
+  for (const NodeEndpoint& assignee : partition.assignees) {
+    transaction.writes.push_back({make_assignment_key(assignee.name, partition.id), value});
   }
   if (!stored.record) return;
-  for (const NodeEndpoint& home : stored.record->homes) {
-    if (contains_node(partition.homes, home.name)) continue;
-    transaction.writes.push_back({make_assignment_key(home.name, partition.id), std::nullopt});
+  for (const NodeEndpoint& assignee : stored.record->assignees) {
+    if (contains_node(partition.assignees, assignee.name)) continue;
+    transaction.writes.push_back({make_assignment_key(assignee.name, partition.id), std::nullopt});
   }
 }
 
 void log_placement(const PartitionRecord& partition) {
   std::vector<std::string_view> names;
-  for (const NodeEndpoint& home : partition.homes) names.push_back(home.name);
-  STORYLOG_LOG(kInfo, "partition={} has homes={}", partition.id, fmt::join(names, ","));
+  for (const NodeEndpoint& assignee : partition.assignees) names.push_back(assignee.name);
+  STORYLOG_LOG(kInfo, "partition={} has assignees={}", partition.id, fmt::join(names, ","));
 }
 
 }  // namespace

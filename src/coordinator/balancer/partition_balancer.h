@@ -4,7 +4,7 @@
 
 namespace storylog {
 
-// The part of the balancer that creates partitions and chooses their homes, by committing what plan_partitions
+// The part of the balancer that creates partitions and chooses their assignees, by committing what plan_partitions
 // returns. Destruction stops it.
 class PartitionBalancer {
  public:

@@ -11,15 +11,15 @@
 namespace storylog {
 namespace {
 
-// With zones, there is one more, so that a spare remains for either survivor of a zone's loss.
-constexpr size_t kSpareCount = 2;
+// With zones, there is one more, so that a standby remains for either survivor of a zone's loss.
+constexpr size_t kStandbyCount = 2;
 
 // Placement costs. An optional change must lower their sum over the cluster, so the changes come to an end.
 // A partition on a keeper costs 1 for each one that it has already.
-constexpr int kNewPairCost = 2;    // Of two homes that share no other partition, and so can stop one more together.
-constexpr int kImbalanceCost = 6;  // For each partition of a keeper beyond kHomeCount.
+constexpr int kNewPairCost = 2;    // Of two assignees that share no other partition, and so can stop one more together.
+constexpr int kImbalanceCost = 6;  // For each partition of a keeper beyond kAssigneeCount.
 constexpr int kSharedZoneCost = 21;
-constexpr int kSharedMachineCost = 56;  // Of a spare. Homes never share a machine.
+constexpr int kSharedMachineCost = 56;  // Of a standby. Assignees never share a machine.
 constexpr int kExcessPartitionCost = 700;
 constexpr int kSharedFailureDomainCost = 1'000'000;  // Replaces kSharedZoneCost if the failure domain is the zone.
 constexpr int kMaxPartitionsPerKeeper = 6;           // Each adds up to two peers.
@@ -33,11 +33,12 @@ struct KeeperUsage {
   bool is_catching_up = false;
   int leader_count = 0;
   int follower_count = 0;
-  int spare_count = 0;
-  std::multiset<const KeeperUsage*> peers;  // The other homes of its partitions. Only counted, since the order varies.
+  int standby_count = 0;
+  std::multiset<const KeeperUsage*>
+      peers;  // The other assignees of its partitions. Only counted, since the order varies.
 
   // Includes the partition that a keeper without one is about to get.
-  int get_home_count() const { return follower_count + std::max(leader_count, 1); }
+  int get_assignee_count() const { return follower_count + std::max(leader_count, 1); }
   bool is_live() const { return node != nullptr && node->status.is_live; }
   bool is_slow() const { return node != nullptr && node->is_slow(); }
   bool lacks_resources() const {
@@ -57,7 +58,7 @@ bool shares_domain(FailureDomain domain, const KeeperUsage& keeper, const Keeper
 }
 
 int compute_load_cost(int partition_count) {
-  return partition_count + kImbalanceCost * std::max(partition_count + 1 - static_cast<int>(kHomeCount), 0) +
+  return partition_count + kImbalanceCost * std::max(partition_count + 1 - static_cast<int>(kAssigneeCount), 0) +
          (partition_count >= kMaxPartitionsPerKeeper ? kExcessPartitionCost : 0);
 }
 
@@ -68,10 +69,10 @@ int compute_zone_cost(FailureDomain domain, const KeeperUsage& keeper, const Kee
   return static_cast<int>(shared_count) * (domain == FailureDomain::kZone ? kSharedFailureDomainCost : kSharedZoneCost);
 }
 
-int compute_home_cost(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
+int compute_assignee_cost(FailureDomain domain, const KeeperUsage& keeper, const KeeperList& peers) {
   const auto new_pair_count =
       std::ranges::count_if(peers, [&](const KeeperUsage* peer) { return !keeper.peers.contains(peer); });
-  return compute_load_cost(keeper.get_home_count()) + compute_zone_cost(domain, keeper, peers) +
+  return compute_load_cost(keeper.get_assignee_count()) + compute_zone_cost(domain, keeper, peers) +
          static_cast<int>(new_pair_count) * kNewPairCost;
 }
 
@@ -81,11 +82,13 @@ int compute_leader_cost(FailureDomain domain, const KeeperUsage& keeper, const K
 }
 
 void check_placement(const PartitionRecord& stored, const PartitionRecord& planned) {
-  const auto is_planned_home = [&](const NodeEndpoint& node) { return contains_node(planned.homes, node.name); };
-  STORYLOG_CHECK(std::ranges::count_if(stored.homes, is_planned_home) + 1 >= std::ssize(stored.homes) &&
-                     planned.homes.size() >= std::min(stored.homes.size(), kMinHomeCount) &&
-                     std::ranges::none_of(planned.spares, is_planned_home),
-                 "partition={} loses too many homes, or has a home as a spare", planned.id);
+  const auto is_planned_assignee = [&](const NodeEndpoint& node) {
+    return contains_node(planned.assignees, node.name);
+  };
+  STORYLOG_CHECK(std::ranges::count_if(stored.assignees, is_planned_assignee) + 1 >= std::ssize(stored.assignees) &&
+                     planned.assignees.size() >= std::min(stored.assignees.size(), kMinAssigneeCount) &&
+                     std::ranges::none_of(planned.standbys, is_planned_assignee),
+                 "partition={} loses too many assignees, or has an assignee as a standby", planned.id);
 }
 
 class PartitionPlanner {
@@ -107,8 +110,8 @@ class PartitionPlanner {
     for (const auto& [id, partition] : view.partitions) {
       count_usage(partition, 1);
       if (!view.has_live_leader(partition)) continue;
-      for (const NodeEndpoint& home : partition.homes) {
-        if (!view.is_caught_up(partition, home.name)) get_keeper(home).is_catching_up = true;
+      for (const NodeEndpoint& assignee : partition.assignees) {
+        if (!view.is_caught_up(partition, assignee.name)) get_keeper(assignee).is_catching_up = true;
       }
     }
   }
@@ -119,16 +122,16 @@ class PartitionPlanner {
       if (changes.size() == max_count) break;
       PartitionRecord partition = stored;
       count_usage(partition, -1);
-      change_one_home(partition);
-      choose_spares(partition);
-      list_replaceable_homes(partition);
+      change_one_assignee(partition);
+      choose_standbys(partition);
+      list_replaceable_assignees(partition);
       set_failure_domain(partition);
       count_usage(partition, 1);
       list_lost_members(partition);
       check_placement(stored, partition);
-      if (update_addresses(partition) || partition.homes != stored.homes || partition.spares != stored.spares ||
-          partition.replaceable_homes != stored.replaceable_homes || partition.lost_nodes != stored.lost_nodes ||
-          partition.accepted_loss_epoch != stored.accepted_loss_epoch ||
+      if (update_addresses(partition) || partition.assignees != stored.assignees ||
+          partition.standbys != stored.standbys || partition.replaceable_assignees != stored.replaceable_assignees ||
+          partition.lost_nodes != stored.lost_nodes || partition.accepted_loss_epoch != stored.accepted_loss_epoch ||
           partition.failure_domain != stored.failure_domain) {
         changes.push_back(std::move(partition));
       }
@@ -146,22 +149,22 @@ class PartitionPlanner {
   }
 
   void count_usage(const PartitionRecord& partition, int delta) {
-    for (const NodeEndpoint& home : partition.homes) {
-      KeeperUsage& keeper = get_keeper(home);
-      (home == partition.homes.front() ? keeper.leader_count : keeper.follower_count) += delta;
-      for (const NodeEndpoint& other : partition.homes) {
-        if (other == home) continue;
+    for (const NodeEndpoint& assignee : partition.assignees) {
+      KeeperUsage& keeper = get_keeper(assignee);
+      (assignee == partition.assignees.front() ? keeper.leader_count : keeper.follower_count) += delta;
+      for (const NodeEndpoint& other : partition.assignees) {
+        if (other == assignee) continue;
         const KeeperUsage* peer = &get_keeper(other);
         delta > 0 ? keeper.peers.insert(peer) : keeper.peers.erase(keeper.peers.find(peer));
       }
     }
-    for (const NodeEndpoint& spare : partition.spares) get_keeper(spare).spare_count += delta;
+    for (const NodeEndpoint& standby : partition.standbys) get_keeper(standby).standby_count += delta;
   }
 
-  KeeperList list_other_homes(const PartitionRecord& partition, size_t home_index) {
-    KeeperList homes = list_keepers(partition.homes);
-    homes.erase(homes.begin() + static_cast<ptrdiff_t>(home_index));
-    return homes;
+  KeeperList list_other_assignees(const PartitionRecord& partition, size_t assignee_index) {
+    KeeperList assignees = list_keepers(partition.assignees);
+    assignees.erase(assignees.begin() + static_cast<ptrdiff_t>(assignee_index));
+    return assignees;
   }
 
   // Returns the available keeper with the lowest cost among those in other failure domains than `peers`, or null.
@@ -178,11 +181,11 @@ class PartitionPlanner {
     return best_keeper;
   }
 
-  bool add_home(PartitionRecord& partition) {
-    KeeperUsage* keeper = choose_keeper(list_keepers(partition.homes), compute_home_cost);
+  bool add_assignee(PartitionRecord& partition) {
+    KeeperUsage* keeper = choose_keeper(list_keepers(partition.assignees), compute_assignee_cost);
     if (keeper == nullptr) return false;
     keeper->is_catching_up = true;
-    partition.homes.push_back(keeper->get_endpoint());
+    partition.assignees.push_back(keeper->get_endpoint());
     return true;
   }
 
@@ -194,9 +197,9 @@ class PartitionPlanner {
     for (const KeeperUsage* keeper : available_keepers_) {
       if (partitions.size() == max_count) break;
       if (keeper->leader_count > 0 || surplus_count-- > 0) continue;
-      PartitionRecord partition{.id = {++last_id}, .homes = {keeper->get_endpoint()}};
-      for (size_t index = 1; index < kHomeCount; ++index) add_home(partition);
-      if (partition.homes.size() < kMinHomeCount) break;  // All keepers share a machine.
+      PartitionRecord partition{.id = {++last_id}, .assignees = {keeper->get_endpoint()}};
+      for (size_t index = 1; index < kAssigneeCount; ++index) add_assignee(partition);
+      if (partition.assignees.size() < kMinAssigneeCount) break;  // All keepers share a machine.
       count_usage(partition, 1);
       partitions.push_back(std::move(partition));
     }
@@ -204,8 +207,8 @@ class PartitionPlanner {
     for (PartitionRecord& partition : partitions) {
       count_usage(partition, -1);
       balance_followers(partition);
-      choose_spares(partition);
-      list_replaceable_homes(partition);
+      choose_standbys(partition);
+      list_replaceable_assignees(partition);
       set_failure_domain(partition);
       count_usage(partition, 1);
     }
@@ -216,7 +219,7 @@ class PartitionPlanner {
     int surplus_count = 0;
     std::set<std::string_view> leaders;
     for (const auto& [id, partition] : view_.partitions) {
-      const NodeEndpoint& leader = partition.homes.front();
+      const NodeEndpoint& leader = partition.assignees.front();
       const bool is_surplus =
           get_keeper(leader).is_evicted ? view_.has_live_leader(partition) : !leaders.insert(leader.name).second;
       if (is_surplus) ++surplus_count;
@@ -225,46 +228,49 @@ class PartitionPlanner {
   }
 
   // The usage counts exclude `partition` during this call.
-  void change_one_home(PartitionRecord& partition) {
-    const KeeperList homes = list_keepers(partition.homes);
-    for (size_t index = 0; index < homes.size(); ++index) {
-      if (is_redundant_home(partition, index) && evict_home(partition, index, /*needs_replacement=*/false)) return;
+  void change_one_assignee(PartitionRecord& partition) {
+    const KeeperList assignees = list_keepers(partition.assignees);
+    for (size_t index = 0; index < assignees.size(); ++index) {
+      if (is_redundant_assignee(partition, index) && evict_assignee(partition, index, /*needs_replacement=*/false))
+        return;
     }
-    for (size_t index = 0; index < homes.size(); ++index) {
-      if (!homes[index]->is_evicted || !can_evict_home(partition, index)) continue;
-      // Without a replacement, an absent keeper stays a home, since it may return.
-      if (evict_home(partition, index, /*needs_replacement=*/!homes[index]->is_decommissioned())) return;
+    for (size_t index = 0; index < assignees.size(); ++index) {
+      if (!assignees[index]->is_evicted || !can_evict_assignee(partition, index)) continue;
+      // Without a replacement, an absent keeper stays an assignee, since it may return.
+      if (evict_assignee(partition, index, /*needs_replacement=*/!assignees[index]->is_decommissioned())) return;
     }
-    if (homes.size() < kHomeCount && add_home(partition)) return;
-    const bool is_healthy = std::ranges::all_of(partition.homes, [&](const NodeEndpoint& home) {
-      return !get_keeper(home).is_evicted && view_.is_caught_up(partition, home.name);
+    if (assignees.size() < kAssigneeCount && add_assignee(partition)) return;
+    const bool is_healthy = std::ranges::all_of(partition.assignees, [&](const NodeEndpoint& assignee) {
+      return !get_keeper(assignee).is_evicted && view_.is_caught_up(partition, assignee.name);
     });
     if (is_healthy && !balance_leader(partition)) balance_followers(partition);
   }
 
-  // Of the homes on one machine, only one can be a member. They arise when a node's machine or label changes.
-  bool is_redundant_home(const PartitionRecord& partition, size_t home_index) {
-    const NodeEndpoint& home = partition.homes[home_index];
-    return shares_domain(FailureDomain::kMachine, get_keeper(home), list_other_homes(partition, home_index)) &&
+  // Of the assignees on one machine, only one can be a member. They arise when a node's machine or label changes.
+  bool is_redundant_assignee(const PartitionRecord& partition, size_t assignee_index) {
+    const NodeEndpoint& assignee = partition.assignees[assignee_index];
+    return shares_domain(FailureDomain::kMachine, get_keeper(assignee),
+                         list_other_assignees(partition, assignee_index)) &&
            (partition.epochs.empty() ||
-            (view_.has_live_leader(partition) && find_member(partition.epochs.back(), home.name) == nullptr));
+            (view_.has_live_leader(partition) && find_member(partition.epochs.back(), assignee.name) == nullptr));
   }
 
-  bool can_evict_home(const PartitionRecord& partition, size_t home_index) {
+  bool can_evict_assignee(const PartitionRecord& partition, size_t assignee_index) {
     if (partition.epochs.empty()) return true;
-    const NodeEndpoint& evicted = partition.homes[home_index];
-    // Only a home starts an epoch, so a partition without a leader needs new ones in place of those that are gone.
+    const NodeEndpoint& evicted = partition.assignees[assignee_index];
+    // Only an assignee starts an epoch, so a partition without a leader needs new ones in place of those that are gone.
     if (!view_.has_live_leader(partition)) return view_.lost_nodes.contains(evicted.name);
     // A keeper that its peers keep in the epoch is absent only from this coordinator's point of view.
     if (!get_keeper(evicted).is_decommissioned() && find_member(partition.epochs.back(), evicted.name) != nullptr) {
       return false;
     }
     size_t caught_up_count = 0;
-    for (const NodeEndpoint& home : partition.homes) {
-      if (home == evicted) continue;
-      // Of two evicted homes, one that is down is replaced first.
-      const bool is_next = get_keeper(home).is_evicted && !get_keeper(home).is_live() && !get_keeper(evicted).is_live();
-      if (view_.is_caught_up(partition, home.name)) {
+    for (const NodeEndpoint& assignee : partition.assignees) {
+      if (assignee == evicted) continue;
+      // Of two evicted assignees, one that is down is replaced first.
+      const bool is_next =
+          get_keeper(assignee).is_evicted && !get_keeper(assignee).is_live() && !get_keeper(evicted).is_live();
+      if (view_.is_caught_up(partition, assignee.name)) {
         ++caught_up_count;
       } else if (!is_next) {
         return false;
@@ -273,27 +279,28 @@ class PartitionPlanner {
     return caught_up_count > 0;
   }
 
-  // Returns whether the homes changed.
-  bool evict_home(PartitionRecord& partition, size_t home_index, bool needs_replacement) {
-    const std::vector<NodeEndpoint> previous_homes = partition.homes;
-    std::erase(partition.homes, previous_homes[home_index]);
-    if (add_home(partition)) {
-      STORYLOG_COVER("coordinator.home_replaced");
-    } else if (needs_replacement || partition.homes.size() < kMinHomeCount) {
-      partition.homes = previous_homes;
+  // Returns whether the assignees changed.
+  bool evict_assignee(PartitionRecord& partition, size_t assignee_index, bool needs_replacement) {
+    const std::vector<NodeEndpoint> previous_assignees = partition.assignees;
+    std::erase(partition.assignees, previous_assignees[assignee_index]);
+    if (add_assignee(partition)) {
+      STORYLOG_COVER("coordinator.assignee_replaced");
+    } else if (needs_replacement || partition.assignees.size() < kMinAssigneeCount) {
+      partition.assignees = previous_assignees;
       return false;
     }
-    if (home_index == 0) promote_home(partition);
+    if (assignee_index == 0) promote_assignee(partition);
     return true;
   }
 
-  // Makes the home that leads the fewest partitions the preferred leader. Returns whether that is a change.
-  bool promote_home(PartitionRecord& partition) {
-    const auto leader = std::ranges::min_element(partition.homes, {}, [this](const NodeEndpoint& home) {
-      return std::tuple(get_keeper(home).is_evicted, get_keeper(home).is_slow(), get_keeper(home).leader_count);
+  // Makes the assignee that leads the fewest partitions the preferred leader. Returns whether that is a change.
+  bool promote_assignee(PartitionRecord& partition) {
+    const auto leader = std::ranges::min_element(partition.assignees, {}, [this](const NodeEndpoint& assignee) {
+      return std::tuple(get_keeper(assignee).is_evicted, get_keeper(assignee).is_slow(),
+                        get_keeper(assignee).leader_count);
     });
-    std::iter_swap(partition.homes.begin(), leader);
-    return leader != partition.homes.begin();
+    std::iter_swap(partition.assignees.begin(), leader);
+    return leader != partition.assignees.begin();
   }
 
   // Promotes the follower with the most room. If neither has enough, the shard balancer first moves shards away.
@@ -303,119 +310,120 @@ class PartitionPlanner {
     if (!load_model_) load_model_.emplace(view_, 0);
     if (!load_model_->has_partition(partition.id)) return false;
     const std::vector<EpochMember>& members = partition.epochs.back().members;
-    auto successor = partition.homes.end();
+    auto successor = partition.assignees.end();
     double min_utilization =
         std::max(kMaxPromotedUtilization, load_model_->compute_mean_utilization() + kMaxPromotedDeviation);
     for (size_t index = 1; index < members.size(); ++index) {
-      const auto home = std::ranges::find(partition.homes, members[index].node.name, &NodeEndpoint::name);
+      const auto assignee = std::ranges::find(partition.assignees, members[index].node.name, &NodeEndpoint::name);
       const double utilization = load_model_->estimate_promoted_utilization(partition.id, index);
       const KeeperUsage& keeper = get_keeper(members[index].node);
       // The estimate lacks a second partition that the keeper is only about to lead.
-      if (home == partition.homes.end() || keeper.is_slow() || keeper.leader_count > 1 ||
+      if (assignee == partition.assignees.end() || keeper.is_slow() || keeper.leader_count > 1 ||
           utilization >= min_utilization)
         continue;
-      successor = home;
+      successor = assignee;
       min_utilization = utilization;
     }
-    if (successor == partition.homes.end()) return false;
-    std::iter_swap(partition.homes.begin(), successor);
+    if (successor == partition.assignees.end()) return false;
+    std::iter_swap(partition.assignees.begin(), successor);
     return true;
   }
 
   bool balance_leader(PartitionRecord& partition) {
-    if (get_keeper(partition.homes.front()).is_slow()) return demote_slow_leader(partition);
-    if (get_keeper(partition.homes.front()).leader_count == 0) return false;
-    if (promote_home(partition)) return true;
-    const int leader_count = get_keeper(partition.homes.front()).leader_count;
+    if (get_keeper(partition.assignees.front()).is_slow()) return demote_slow_leader(partition);
+    if (get_keeper(partition.assignees.front()).leader_count == 0) return false;
+    if (promote_assignee(partition)) return true;
+    const int leader_count = get_keeper(partition.assignees.front()).leader_count;
     // The new leader replaces the old one, or else the follower in its own failure domain.
-    for (size_t index = 0; index < partition.homes.size(); ++index) {
-      KeeperUsage* keeper = choose_keeper(list_other_homes(partition, index), compute_leader_cost);
+    for (size_t index = 0; index < partition.assignees.size(); ++index) {
+      KeeperUsage* keeper = choose_keeper(list_other_assignees(partition, index), compute_leader_cost);
       if (keeper == nullptr || keeper->leader_count >= leader_count) continue;
-      if (!move_home(partition, index, *keeper)) return false;
-      std::swap(partition.homes.front(), partition.homes[index]);
+      if (!move_assignee(partition, index, *keeper)) return false;
+      std::swap(partition.assignees.front(), partition.assignees[index]);
       return true;
     }
     return false;
   }
 
   void balance_followers(PartitionRecord& partition) {
-    for (size_t index = 1; index < partition.homes.size(); ++index) {
-      const KeeperList peers = list_other_homes(partition, index);
-      const KeeperUsage* follower = &get_keeper(partition.homes[index]);
-      KeeperUsage* keeper = choose_keeper(peers, compute_home_cost);
+    for (size_t index = 1; index < partition.assignees.size(); ++index) {
+      const KeeperList peers = list_other_assignees(partition, index);
+      const KeeperUsage* follower = &get_keeper(partition.assignees[index]);
+      KeeperUsage* keeper = choose_keeper(peers, compute_assignee_cost);
       if (keeper == nullptr ||
-          compute_home_cost(domain_, *keeper, peers) >= compute_home_cost(domain_, *follower, peers))
+          compute_assignee_cost(domain_, *keeper, peers) >= compute_assignee_cost(domain_, *follower, peers))
         continue;
       const bool is_overloaded = keeper->node->averages.utilization > kMaxDestinationUtilization;
-      if (is_overloaded && keeper->get_home_count() >= static_cast<int>(kHomeCount)) continue;
-      if (move_home(partition, index, *keeper)) return;
+      if (is_overloaded && keeper->get_assignee_count() >= static_cast<int>(kAssigneeCount)) continue;
+      if (move_assignee(partition, index, *keeper)) return;
     }
   }
 
   // Optional moves make a keeper copy only one partition at a time.
-  static bool move_home(PartitionRecord& partition, size_t home_index, KeeperUsage& destination) {
+  static bool move_assignee(PartitionRecord& partition, size_t assignee_index, KeeperUsage& destination) {
     if (std::exchange(destination.is_catching_up, true) && !partition.epochs.empty()) return false;
-    partition.homes[home_index] = destination.get_endpoint();
+    partition.assignees[assignee_index] = destination.get_endpoint();
     return true;
   }
 
-  void list_replaceable_homes(PartitionRecord& partition) {
-    partition.replaceable_homes.clear();
-    for (size_t index = 0; index < partition.homes.size(); ++index) {
-      const KeeperUsage* home = &get_keeper(partition.homes[index]);
-      const KeeperList peers = list_other_homes(partition, index);
-      // Only a home that lacks resources leaves, so the state of other keepers changes no record until then.
+  void list_replaceable_assignees(PartitionRecord& partition) {
+    partition.replaceable_assignees.clear();
+    for (size_t index = 0; index < partition.assignees.size(); ++index) {
+      const KeeperUsage* assignee = &get_keeper(partition.assignees[index]);
+      const KeeperList peers = list_other_assignees(partition, index);
+      // Only an assignee that lacks resources leaves, so the state of other keepers changes no record until then.
       const auto prevents_eviction = [](const KeeperUsage* peer) {
         return !peer->is_live() || peer->lacks_resources();
       };
-      if (home->lacks_resources() && std::ranges::any_of(peers, prevents_eviction)) continue;
+      if (assignee->lacks_resources() && std::ranges::any_of(peers, prevents_eviction)) continue;
       const auto can_replace = [&](const KeeperUsage* keeper) {
-        return keeper != home && !shares_domain(domain_, *keeper, peers) &&
-               !(home->lacks_resources() && keeper->lacks_resources());
+        return keeper != assignee && !shares_domain(domain_, *keeper, peers) &&
+               !(assignee->lacks_resources() && keeper->lacks_resources());
       };
       if (std::ranges::any_of(available_keepers_, can_replace))
-        partition.replaceable_homes.push_back(partition.homes[index].name);
+        partition.replaceable_assignees.push_back(partition.assignees[index].name);
     }
   }
 
-  // Until the homes are in distinct zones, an epoch could otherwise not have all of them as members.
+  // Until the assignees are in distinct zones, an epoch could otherwise not have all of them as members.
   void set_failure_domain(PartitionRecord& partition) {
     partition.failure_domain = domain_;
-    for (size_t index = 0; index < partition.homes.size(); ++index) {
-      if (shares_domain(domain_, get_keeper(partition.homes[index]), list_other_homes(partition, index)))
+    for (size_t index = 0; index < partition.assignees.size(); ++index) {
+      if (shares_domain(domain_, get_keeper(partition.assignees[index]), list_other_assignees(partition, index)))
         partition.failure_domain = FailureDomain::kMachine;
     }
   }
 
-  // A spare may share a failure domain with a home, but not with another spare. So whichever home is left alone, one
-  // of them can join it.
-  void choose_spares(PartitionRecord& partition) {
-    const KeeperList homes = list_keepers(partition.homes);
-    KeeperList spares;
-    for (KeeperUsage* spare : list_keepers(partition.spares)) {
-      if (!spare->is_evicted && std::ranges::count(homes, spare) == 0 && !shares_domain(domain_, *spare, spares))
-        spares.push_back(spare);
+  // A standby may share a failure domain with an assignee, but not with another standby. So whichever assignee is left
+  // alone, one of them can join it.
+  void choose_standbys(PartitionRecord& partition) {
+    const KeeperList assignees = list_keepers(partition.assignees);
+    KeeperList standbys;
+    for (KeeperUsage* standby : list_keepers(partition.standbys)) {
+      if (!standby->is_evicted && std::ranges::count(assignees, standby) == 0 &&
+          !shares_domain(domain_, *standby, standbys))
+        standbys.push_back(standby);
     }
-    const auto compute_spare_cost = [&](FailureDomain, const KeeperUsage& keeper, const KeeperList& other_spares) {
-      if (std::ranges::count(homes, &keeper) != 0) return std::numeric_limits<int>::max();
-      return compute_load_cost(keeper.spare_count) + compute_zone_cost(FailureDomain::kMachine, keeper, homes) +
-             compute_zone_cost(FailureDomain::kMachine, keeper, other_spares) +
-             (shares_domain(FailureDomain::kMachine, keeper, homes) ? kSharedMachineCost : 0);
+    const auto compute_standby_cost = [&](FailureDomain, const KeeperUsage& keeper, const KeeperList& other_standbys) {
+      if (std::ranges::count(assignees, &keeper) != 0) return std::numeric_limits<int>::max();
+      return compute_load_cost(keeper.standby_count) + compute_zone_cost(FailureDomain::kMachine, keeper, assignees) +
+             compute_zone_cost(FailureDomain::kMachine, keeper, other_standbys) +
+             (shares_domain(FailureDomain::kMachine, keeper, assignees) ? kSharedMachineCost : 0);
     };
-    while (spares.size() < kSpareCount + (domain_ == FailureDomain::kZone ? 1 : 0)) {
-      KeeperUsage* keeper = choose_keeper(spares, compute_spare_cost);
+    while (standbys.size() < kStandbyCount + (domain_ == FailureDomain::kZone ? 1 : 0)) {
+      KeeperUsage* keeper = choose_keeper(standbys, compute_standby_cost);
       if (keeper == nullptr) break;
-      spares.push_back(keeper);
+      standbys.push_back(keeper);
     }
-    partition.spares.clear();
-    for (const KeeperUsage* spare : spares) partition.spares.push_back(spare->get_endpoint());
+    partition.standbys.clear();
+    for (const KeeperUsage* standby : standbys) partition.standbys.push_back(standby->get_endpoint());
   }
 
   void list_lost_members(PartitionRecord& partition) const {
     partition.lost_nodes.clear();
     for (const std::string& name : view_.lost_nodes) {
       const auto has_node = [&](const EpochRecord& epoch) { return find_member(epoch, name) != nullptr; };
-      if (std::ranges::any_of(partition.epochs, has_node) || contains_node(partition.homes, name))
+      if (std::ranges::any_of(partition.epochs, has_node) || contains_node(partition.assignees, name))
         partition.lost_nodes.push_back(name);
     }
     // Whoever declares two members lost accepts that their entries are. That holds even if the names come back.
@@ -439,8 +447,8 @@ class PartitionPlanner {
       endpoint = keeper.get_endpoint();
       is_changed = true;
     };
-    std::ranges::for_each(partition.homes, update_address);
-    std::ranges::for_each(partition.spares, update_address);
+    std::ranges::for_each(partition.assignees, update_address);
+    std::ranges::for_each(partition.standbys, update_address);
     for (EpochRecord& epoch : partition.epochs)
       std::ranges::for_each(epoch.members, update_address, &EpochMember::node);
     return is_changed;

@@ -60,15 +60,16 @@ void check_partition(const ClusterView& view, const PartitionRecord& partition, 
     status.is_ready = false;
   };
   if (!view.has_live_leader(partition)) return report_problem("has no live leader");
-  if (needs_another_home(view, partition)) report_problem("needs another home");
-  for (const NodeEndpoint& home : partition.homes) {
-    if (view.is_live(home.name) && !view.is_caught_up(partition, home.name))
-      report_problem("is not caught up on " + home.name);
+  if (needs_another_assignee(view, partition)) report_problem("needs another assignee");
+  for (const NodeEndpoint& assignee : partition.assignees) {
+    if (view.is_live(assignee.name) && !view.is_caught_up(partition, assignee.name))
+      report_problem("is not caught up on " + assignee.name);
   }
-  // An entry may be committed on any two members, so a member that is no live home must have its copy too.
+  // An entry may be committed on any two members, so a member that is no live assignee must have its copy too.
   for (const EpochMember& member : partition.epochs.back().members) {
     const std::string& name = member.node.name;
-    const bool is_checked = view.is_live(name) ? contains_node(partition.homes, name) : view.find_node(name) != nullptr;
+    const bool is_checked =
+        view.is_live(name) ? contains_node(partition.assignees, name) : view.find_node(name) != nullptr;
     if (!is_checked && !view.is_caught_up(partition, name))
       status.problems.push_back(fmt::format("partition {} has lost its copy on {}", partition.id, name));
   }
@@ -91,9 +92,9 @@ ClusterStatus compute_cluster_status(const ClusterView& view) {
     status.max_clock_error = std::max(status.max_clock_error, node.load.clock_error);
     if (node.is_available_keeper()) ++available_keeper_count;
   }
-  if (status.keepers.live_count < kMinHomeCount) {
+  if (status.keepers.live_count < kMinAssigneeCount) {
     status.problems.push_back(
-        fmt::format("appends need {} live keepers; the cluster has {}", kMinHomeCount, status.keepers.live_count));
+        fmt::format("appends need {} live keepers; the cluster has {}", kMinAssigneeCount, status.keepers.live_count));
   } else if (const std::optional<std::string> problem = find_keeper_machine_problem(view)) {
     status.problems.push_back(*problem);
   } else {
@@ -113,10 +114,10 @@ ClusterStatus compute_cluster_status(const ClusterView& view) {
 }
 
 std::vector<NodeDescription> describe_nodes(const ClusterView& view) {
-  std::map<std::string_view, uint32_t> home_counts;
+  std::map<std::string_view, uint32_t> assignee_counts;
   std::map<std::string_view, uint32_t> leader_counts;
   for (const auto& [id, partition] : view.partitions) {
-    for (const NodeEndpoint& home : partition.homes) ++home_counts[home.name];
+    for (const NodeEndpoint& assignee : partition.assignees) ++assignee_counts[assignee.name];
     if (!partition.epochs.empty()) ++leader_counts[partition.epochs.back().members.front().node.name];
   }
   std::vector<NodeDescription> descriptions;
@@ -129,7 +130,7 @@ std::vector<NodeDescription> describe_nodes(const ClusterView& view) {
                             .address = record.address,
                             .zone = record.zone,
                             .machine = get_machine_name(record),
-                            .partition_count = home_counts[name],
+                            .partition_count = assignee_counts[name],
                             .led_partition_count = leader_counts[name],
                             .utilization = node.load.own_utilization,
                             .events_per_second = sum_partition_rates(node.load, &AppendLoad::events_per_second),

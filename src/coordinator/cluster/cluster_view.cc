@@ -63,11 +63,11 @@ bool ClusterView::is_drained(const NodeView& node) const {
   const std::string& keeper_name = node.status.node.name;
   return std::ranges::all_of(partitions, [&](const auto& entry) {
     const PartitionRecord& partition = entry.second;
-    if (contains_node(partition.homes, keeper_name) || contains_node(partition.spares, keeper_name)) return false;
+    if (contains_node(partition.assignees, keeper_name) || contains_node(partition.standbys, keeper_name)) return false;
     const auto has_keeper = [&](const EpochRecord& epoch) { return find_member(epoch, keeper_name) != nullptr; };
     if (std::ranges::none_of(partition.epochs, has_keeper)) return true;
-    const auto has_log = [&](const NodeEndpoint& home) { return is_caught_up(partition, home.name); };
-    return !has_keeper(partition.epochs.back()) && std::ranges::count_if(partition.homes, has_log) >= 2;
+    const auto has_log = [&](const NodeEndpoint& assignee) { return is_caught_up(partition, assignee.name); };
+    return !has_keeper(partition.epochs.back()) && std::ranges::count_if(partition.assignees, has_log) >= 2;
   });
 }
 

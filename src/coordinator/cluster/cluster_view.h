@@ -14,8 +14,8 @@
 
 namespace storylog {
 
-constexpr size_t kHomeCount = 3;
-constexpr size_t kMinHomeCount = 2;
+constexpr size_t kAssigneeCount = 3;
+constexpr size_t kMinAssigneeCount = 2;
 
 // Exponential moving averages of a keeper's reports. See update_load_averages.
 struct LoadAverages {

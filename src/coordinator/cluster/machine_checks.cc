@@ -69,13 +69,13 @@ std::vector<std::string> list_machine_problems(const ClusterView& view) {
   return problems;
 }
 
-bool needs_another_home(const ClusterView& view, const PartitionRecord& partition) {
-  if (partition.homes.size() >= kHomeCount) return false;
+bool needs_another_assignee(const ClusterView& view, const PartitionRecord& partition) {
+  if (partition.assignees.size() >= kAssigneeCount) return false;
   const FailureDomain domain = select_failure_domain(view.list_node_records());
   return std::ranges::any_of(view.nodes, [&](const auto& entry) {
     const NodeView& keeper = entry.second;
-    return keeper.is_available_keeper() && std::ranges::none_of(partition.homes, [&](const NodeEndpoint& home) {
-             const NodeView* node = view.find_node(home.name);
+    return keeper.is_available_keeper() && std::ranges::none_of(partition.assignees, [&](const NodeEndpoint& assignee) {
+             const NodeView* node = view.find_node(assignee.name);
              return node != nullptr && share_failure_domain(domain, node->status.node, keeper.status.node);
            });
   });

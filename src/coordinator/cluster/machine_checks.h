@@ -15,8 +15,8 @@ std::optional<std::string> find_keeper_machine_problem(const ClusterView& view);
 // Returns the other problems: mergers that can store no second copy, and a false declaration of a single machine.
 std::vector<std::string> list_machine_problems(const ClusterView& view);
 
-// Returns whether `partition` lacks a home that an available keeper in a further failure domain could be.
-bool needs_another_home(const ClusterView& view, const PartitionRecord& partition);
+// Returns whether `partition` lacks an assignee that an available keeper in a further failure domain could be.
+bool needs_another_assignee(const ClusterView& view, const PartitionRecord& partition);
 
 // Returns kInvalidArgument if the other live and active nodes of the role could not hold two copies without `node`.
 Result<void> validate_remaining_machines(const ClusterView& view, const NodeRecord& node);

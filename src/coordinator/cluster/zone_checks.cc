@@ -63,8 +63,8 @@ bool check_role(const ClusterView& view, NodeRole role, std::vector<std::string>
 
 bool is_in_three_zones(const ClusterView& view, const PartitionRecord& partition) {
   std::set<std::string_view> zones;
-  for (const NodeEndpoint& home : partition.homes) {
-    if (const NodeView* node = view.find_node(home.name)) zones.insert(node->status.node.zone);
+  for (const NodeEndpoint& assignee : partition.assignees) {
+    if (const NodeView* node = view.find_node(assignee.name)) zones.insert(node->status.node.zone);
   }
   return partition.failure_domain == FailureDomain::kZone && zones.size() >= kMinZoneCount;
 }

@@ -21,7 +21,7 @@ constexpr Duration kFailoverDuration = 1s;
 
 // Returns what a keeper reports as lost in the active epoch, or nothing.
 std::string find_loss_cause(const ClusterView& view, const PartitionRecord& partition) {
-  std::vector<NodeEndpoint> keepers = partition.homes;
+  std::vector<NodeEndpoint> keepers = partition.assignees;
   for (const EpochMember& member : partition.epochs.back().members) keepers.push_back(member.node);
   for (const NodeEndpoint& endpoint : keepers) {
     const NodeView* keeper = view.find_node(endpoint.name);
@@ -209,22 +209,22 @@ void LossAdminService::accept_losses(const std::vector<std::string>& paths, cons
 }
 
 void LossAdminService::accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback) {
-  if (is_registry_path(path)) return abandon_segments(path, limits, callback);
+  if (is_registry_path(path)) return mark_segments_lost(path, limits, callback);
   const auto on_registry_result = [=, this](const Result<void>& registry_result) {
     // After a conflict, the merger should detect the story's lost segments too before the request is repeated.
     if (!registry_result && registry_result.error().code != ErrorCode::kOperationIdConflict)
       return callback(registry_result);
-    abandon_segments(path, limits, [=, this](const Result<void>& result) {
+    mark_segments_lost(path, limits, [=, this](const Result<void>& result) {
       if (!result || !registry_result) return callback(result ? registry_result : result);
       allow_claims(path, limits.max_loss_time, callback);
     });
   };
   // A lost segment of the chronicle's registry holds back the story's creation and deletion.
-  abandon_segments(fmt::format("{}/", get_chronicle_name(path)), limits, on_registry_result);
+  mark_segments_lost(fmt::format("{}/", get_chronicle_name(path)), limits, on_registry_result);
 }
 
-void LossAdminService::abandon_segments(const std::string& path, const LossLimits& limits,
-                                        const Callback<void>& callback) {
+void LossAdminService::mark_segments_lost(const std::string& path, const LossLimits& limits,
+                                          const Callback<void>& callback) {
   const auto on_read = [=, this](const Result<StoredRecord<StoryRecord>>& stored) {
     if (!stored) return callback(stored.error());
     const std::optional<StoryRecord>& record = stored->record;

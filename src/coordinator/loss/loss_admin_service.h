@@ -30,7 +30,7 @@ class LossAdminService {
   void accept_losses(const std::vector<std::string>& paths, const LossLimits& limits, const Callback<void>& callback);
   void accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
   // Does nothing if there is no such story, or no merger.
-  void abandon_segments(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
+  void mark_segments_lost(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
   void allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback);
   // Yields whether the story may have a lost range of which one of its shards has not learned.
   void check_unreported_loss(const StoryRecord& record, const std::function<void(bool)>& callback);

@@ -21,7 +21,8 @@ void CreationRounds::queue_creation(const std::string& chronicle, Creation creat
 }
 
 void CreationRounds::start_round(const std::string& chronicle) {
-  store_.get_key(make_last_creation_key(chronicle), scope_.bind([=, this](const Result<std::optional<KeyValue>>& entry) {
+  store_.get_key(make_last_creation_key(chronicle), scope_.bind([=,
+                                                                 this](const Result<std::optional<KeyValue>>& entry) {
     if (!entry) return fail_creations(chronicle, entry.error());
     wait_for_revision(chronicle, entry->value_or(KeyValue()).revision, runtime_.get_monotonic_time() + kCacheTimeout);
   }));

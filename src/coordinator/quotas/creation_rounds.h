@@ -12,8 +12,8 @@ namespace storylog {
 
 // Orders the creations of the chronicles that are near their quota `story_count`, across all coordinators.
 //
-// Every creation writes its chronicle's key of make_last_creation_key. A round reads the revision of that key, and waits
-// until the cache has reached it. The cache then has all of the chronicle's stories, for as long as the key is
+// Every creation writes its chronicle's key of make_last_creation_key. A round reads the revision of that key, and
+// waits until the cache has reached it. The cache then has all of the chronicle's stories, for as long as the key is
 // unchanged. The round's creations are conditional on that, and fit into one transaction.
 class CreationRounds {
  public:

@@ -84,7 +84,8 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     return context_.node.runtime.post_task(scope_.bind(std::bind_front(std::move(callback), error)));
   }
   ++pending_count;
-  const auto creation = std::make_shared<Creation>(Creation{path, settings, supplies_timestamps, guard, std::move(callback)});
+  const auto creation =
+      std::make_shared<Creation>(Creation{path, settings, supplies_timestamps, guard, std::move(callback)});
   if (context_.node.unknown_ranges.empty()) return write_new_record(creation, nullptr);
   read_record<UnknownTimeRecord>(context_.node.metadata, kUnknownTimeKey,
                                  scope_.bind([=, this](const Result<StoredRecord<UnknownTimeRecord>>& unknown_time) {
@@ -104,7 +105,8 @@ void StoryDriver::write_new_record(const std::shared_ptr<Creation>& creation, Ta
                    .on_updated = std::move(on_updated)});
 }
 
-bool StoryDriver::try_make_new_record(Creation& creation, std::optional<StoryRecord>& record, Transaction& transaction) {
+bool StoryDriver::try_make_new_record(Creation& creation, std::optional<StoryRecord>& record,
+                                      Transaction& transaction) {
   const std::string& path = creation.path;
   const std::string chronicle(get_chronicle_name(path));
   const std::optional<Revision> round_revision = std::exchange(creation.round_revision, std::nullopt);
@@ -145,15 +147,17 @@ void StoryDriver::finish_creation(const std::shared_ptr<Creation>& creation, Res
   const bool is_missing = !record && record.error().code == ErrorCode::kNotFound;
   if (std::exchange(creation->needs_round, false) && (record || is_missing)) {
     if (++creation->round_count > kMaxCreationRoundCount) {
-      return finish_creation(creation, make_error(ErrorCode::kUnavailable,
-                                                  "the creation of story {:?} conflicted with other coordinators {} times",
-                                                  creation->path, kMaxCreationRoundCount));
+      return finish_creation(
+          creation,
+          make_error(ErrorCode::kUnavailable, "the creation of story {:?} conflicted with other coordinators {} times",
+                     creation->path, kMaxCreationRoundCount));
     }
-    return creation_rounds_.queue_creation(chronicle, [=, this](const Result<Revision>& revision, const Task& on_finished) {
-      if (!revision) return finish_creation(creation, revision.error());
-      creation->round_revision = *revision;
-      write_new_record(creation, on_finished);
-    });
+    return creation_rounds_.queue_creation(chronicle,
+                                           [=, this](const Result<Revision>& revision, const Task& on_finished) {
+                                             if (!revision) return finish_creation(creation, revision.error());
+                                             creation->round_revision = *revision;
+                                             write_new_record(creation, on_finished);
+                                           });
   }
   if (--pending_creation_counts_[chronicle] == 0) pending_creation_counts_.erase(chronicle);
   if (!creation->reservation) return creation->callback(creation->reservation.error());

@@ -50,7 +50,8 @@ void add_retained_log(uint64_t wal_bytes, std::span<const PartitionState* const>
 // for small holders: each may hold a sixteenth of what is free.
 bool exceeds_index_reserve_share(const ResourceUsage& usage, uint64_t held_bytes) {
   constexpr uint64_t kMinShareBytes = 64 * kKiB;
-  return usage.resource == Resource::kIndexMemory && usage.free_bytes < compute_index_reserve(usage.used_bytes + usage.free_bytes) &&
+  return usage.resource == Resource::kIndexMemory &&
+         usage.free_bytes < compute_index_reserve(usage.used_bytes + usage.free_bytes) &&
          held_bytes > std::max(usage.free_bytes / 16, kMinShareBytes);
 }
 

@@ -256,7 +256,7 @@ void Appender::fail_id_check(HeldAppend& held, Rejection rejection) {
   const StreamKey key = held.get_stream_key();
   const StoredShard* shard = partition_.state.find_open_shard(key.first);
   if (shard == nullptr || !held.append.has_known_original()) return reject_held_append(held, std::move(rejection));
-  held.append.abandon_id_check(std::move(rejection));
+  held.append.fail_id_check(std::move(rejection));
   start_step(held, *shard, IdStep::kDone);
   resume_stream(key);
 }
@@ -323,8 +323,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   }
   // Each stamp raises the partition clock by one nanosecond.
   if (const std::optional<Timestamp>& bound = call.request.stamp_bound;
-      bound && may_store &&
-      std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
+      bound && may_store && std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
     refusals.defer_events({RejectionReason::kStampBoundReached, fmt::format("stamp_bound={} is reached", *bound)},
                           [&](size_t index) { return append.is_new_event(shard, index); });
   }

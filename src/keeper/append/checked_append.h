@@ -34,7 +34,7 @@ class CheckedAppend {
   const IdCheck& get_id_check() const { return id_check_; }
 
   // Ends a check that has failed for some ids. The events without an original are then deferred with `rejection`.
-  void abandon_id_check(Rejection rejection) { id_check_failure_ = std::make_unique<Rejection>(std::move(rejection)); }
+  void fail_id_check(Rejection rejection) { id_check_failure_ = std::make_unique<Rejection>(std::move(rejection)); }
   bool has_known_original() const;
 
   // Returns whether the finished check still permits storing the events. Otherwise it must be repeated.

@@ -93,9 +93,9 @@ void IdFilterSet::prefetch_key(IdKey key) const {
   for (const auto& [filter, times] : filters_) filter.prefetch_block(key);
 }
 
-TimeHull IdFilterSet::probe_key(IdKey key) {
+BoundingInterval IdFilterSet::probe_key(IdKey key) {
   add_pending_keys();
-  TimeHull matching_times;
+  BoundingInterval matching_times;
   if (has_gap()) matching_times.add_interval(Timestamp(), skipped_through_);
   if (filters_.empty()) return matching_times;
 

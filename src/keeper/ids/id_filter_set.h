@@ -8,7 +8,7 @@
 namespace storylog::keeper {
 
 // The smallest half-open interval that contains all intervals added to it.
-struct TimeHull {
+struct BoundingInterval {
   Timestamp start = Timestamp::max();
   Timestamp end;
 
@@ -44,12 +44,12 @@ class IdFilterSet {
   const IdFilter* get_next_filter() const { return next_filter_ ? &*next_filter_ : nullptr; }
   size_t get_size_bytes() const { return size_bytes_; }
   void prefetch_key(IdKey key) const;
-  TimeHull probe_key(IdKey key);
+  BoundingInterval probe_key(IdKey key);
 
  private:
   struct TimedFilter {
     IdFilter filter;
-    TimeHull times;
+    BoundingInterval times;
   };
 
   size_t compute_next_block_count() const;

@@ -136,9 +136,9 @@ class ShardPublishedIds final : public PublishedIds {
 
   IdSearch plan_search(const std::vector<QueriedId>& ids, Timestamp start) {
     IdSearch search{.slice = {story_}, .range = {start, trim_point_}};
-    TimeHull all_times;
+    BoundingInterval all_times;
     for (const auto& [fingerprint, id_time, unfiltered_range] : ids) {
-      TimeHull times = filters_.probe_key(make_id_key(fingerprint));
+      BoundingInterval times = filters_.probe_key(make_id_key(fingerprint));
       if (unfiltered_range.start < unfiltered_range.end) {
         times.add_interval(unfiltered_range.start, unfiltered_range.end);
         search.range.end = std::max(search.range.end, unfiltered_range.end);

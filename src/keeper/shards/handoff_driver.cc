@@ -57,7 +57,7 @@ void HandoffDriver::stop_cancelled_handoffs() {
   }
 }
 
-void HandoffDriver::abandon_handoffs() {
+void HandoffDriver::fail_handoffs() {
   for (const auto& [shard, handoff] : std::exchange(handoffs_, {})) {
     for (const auto& responder : handoff.responders) responder.send_error(Proposer::make_deposed_error());
   }

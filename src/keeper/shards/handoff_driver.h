@@ -29,7 +29,7 @@ class HandoffDriver {
   // Required after every request that may have ended a shard without successors.
   void stop_cancelled_handoffs();
   // Answers the waiting callers with kOutcomeUnknown.
-  void abandon_handoffs();
+  void fail_handoffs();
   std::vector<StuckHandoff> list_stuck_handoffs() const;
 
  private:

@@ -20,11 +20,13 @@ bool is_finished(const StoredShard* shard) {
 Timestamp find_event_end(const EntrySection& section) {
   Timestamp end;
   if (section.type == SectionType::kEvents) {
-    std::ignore = visit_section_events(section, [&](const EventView& event) { end = std::max(end, event.timestamp + 1ns); });
+    std::ignore =
+        visit_section_events(section, [&](const EventView& event) { end = std::max(end, event.timestamp + 1ns); });
     return end;
   }
-  const CompressedEvents events = *(section.type == SectionType::kGroupedEvents ? parse_grouped_events(section.body)
-                                                                               : parse_compressed_events(section.body));
+  const CompressedEvents events =
+      *(section.type == SectionType::kGroupedEvents ? parse_grouped_events(section.body)
+                                                    : parse_compressed_events(section.body));
   const auto count = std::ranges::count_if(events.digests, [](EventDigest digest) { return digest.is_skipped == 0; });
   return count == 0 ? end : section.first_stamp + Duration(count);
 }

@@ -26,7 +26,7 @@ enum class SectionType : uint8_t {
   kDictionary = 8,         // A zstd dictionary, which the shard's frames may use until the next snapshot.
   kGroupedEvents = 9,      // Event groups, and then the body of kCompressedEvents.
   kLeaseClock = 12,        // The partition's lease clock in nanoseconds, as an int64. It names no shard.
-  kErasedEvents = 13,  // Padding in place of published events. `first_stamp` is the lowest timestamp above them.
+  kErasedEvents = 13,      // Padding in place of published events. `first_stamp` is the lowest timestamp above them.
   kErasedDictionary = 14,  // Padding in place of a dictionary. The shard is published through `first_stamp`.
   kClusterVersion = 20,    // One byte: the cluster version of this and all later entries.
   kNextReleaseTest = 255,  // Has no effect. Tests log it as the gated section of a later release.

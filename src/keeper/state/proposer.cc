@@ -264,7 +264,7 @@ void Proposer::fail_commit_callbacks() {
   for (const CommitWaiter& waiter : std::exchange(commit_callbacks_, {})) waiter.callback(false);
 }
 
-void Proposer::abandon_replies() {
+void Proposer::fail_replies() {
   for (CommitWaiter& waiter : std::exchange(commit_callbacks_, {}))
     waiter.is_reply ? waiter.callback(false) : commit_callbacks_.push_back(std::move(waiter));
 }

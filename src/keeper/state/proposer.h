@@ -64,7 +64,7 @@ class Proposer {
   // Calls request_entry, and `callback` once that entry is applied. The callback must not call the log or this object.
   void wait_for_commit(CommitCallback callback, EntryTiming timing = EntryTiming::kImmediate);
 
-  // The same for a callback that only answers a request, which abandon_replies may call early with false.
+  // The same for a callback that only answers a request, which fail_replies may call early with false.
   void wait_to_reply(CommitCallback callback, EntryTiming timing);
 
   template <typename Reply>
@@ -93,7 +93,7 @@ class Proposer {
   void handle_applied_entry(LogIndex index);
   void fail_commit_callbacks();
   // Lets the callers learn from their retries why the log is stalled.
-  void abandon_replies();
+  void fail_replies();
 
  private:
   struct CommitWaiter {

@@ -58,7 +58,7 @@ struct LostSegmentService::Search {
 
 LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tiers_(tiers), ids_(ids) {
   tiers.server.register_handler<AbandonLostSegmentsRequest>(
-      std::bind_front(&LostSegmentService::abandon_segments, this));
+      std::bind_front(&LostSegmentService::mark_segments_lost, this));
 }
 
 // The coordinator selects among the mergers that it reaches, and does not know whether they reach the metadata store.
@@ -97,8 +97,8 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
       [read_ids, callback](const Result<SegmentIndex>& index) { index ? read_ids() : callback(index.error()); });
 }
 
-void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& request,
-                                          const Responder<EmptyReply>& responder) {
+void LostSegmentService::mark_segments_lost(const AbandonLostSegmentsRequest& request,
+                                            const Responder<EmptyReply>& responder) {
   for (const std::string& key : request.object_keys) {
     if (parse_object_file(key)) continue;
     return responder.send_error(make_error(

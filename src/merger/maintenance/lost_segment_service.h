@@ -19,7 +19,7 @@ class LostSegmentService {
   using SearchPointer = std::shared_ptr<Search>;
   using FileOffset = std::pair<SegmentFileId, uint64_t>;
 
-  void abandon_segments(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
+  void mark_segments_lost(const AbandonLostSegmentsRequest& request, const Responder<EmptyReply>& responder);
   // Passes `request` to the story's next merger. Returns false if none remains.
   bool forward_request(AbandonLostSegmentsRequest request, const Responder<EmptyReply>& responder);
   // Finds the story's ranges in the objects that the request names.

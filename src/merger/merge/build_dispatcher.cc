@@ -15,7 +15,7 @@ BuildDispatcher::BuildDispatcher(Tiers& tiers, Handler on_finished)
     : tiers_(tiers),
       on_finished_(std::move(on_finished)),
       timeout_(kMinBuildTimeout),
-      timer_(tiers.runtime, 500ms, [this] { abandon_builds_of_absent_mergers(); }) {}
+      timer_(tiers.runtime, 500ms, [this] { cancel_builds_of_absent_mergers(); }) {}
 
 const NodeRecord* BuildDispatcher::find_local_builder() const {
   const std::vector<const NodeRecord*> builders = tiers_.directory.list_available_mergers(MergerOperation::kBuild);
@@ -84,7 +84,7 @@ void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>&
   on_finished_(id, pending_ranges, result);
 }
 
-void BuildDispatcher::abandon_builds_of_absent_mergers() {
+void BuildDispatcher::cancel_builds_of_absent_mergers() {
   std::vector<BuildId> ids;
   for (const auto& [id, build] : builds_) {
     if (!tiers_.directory.is_live(build.builder)) ids.push_back(id);

@@ -35,7 +35,7 @@ class BuildDispatcher {
   bool has_capacity(const NodeRecord& builder) const;
   void finish_build(BuildId id, const Result<BuildSegmentsReply>& reply);
   void adapt_timeout(Duration duration, Duration timeout, bool has_reply);
-  void abandon_builds_of_absent_mergers();
+  void cancel_builds_of_absent_mergers();
 
   Tiers& tiers_;
   Handler on_finished_;

@@ -59,7 +59,7 @@ void read_story_record(MetadataStore& metadata, StoryId id, const Callback<std::
 
 PackScheduler::PackScheduler(Tiers& tiers)
     : tiers_(tiers), timer_(tiers.runtime, kTickInterval, [this] {
-        abandon_builds_of_absent_mergers();
+        cancel_builds_of_absent_mergers();
         start_loads();
         publish_packs();
       }) {
@@ -284,7 +284,7 @@ void PackScheduler::finish_build(PackId pack, const Result<BuildPackReply>& repl
   fail_pack(id, pack);
 }
 
-void PackScheduler::abandon_builds_of_absent_mergers() {
+void PackScheduler::cancel_builds_of_absent_mergers() {
   std::vector<PackId> packs;
   for (const auto& [pack, build] : builds_) {
     if (build.builder != tiers_.self.disk && !tiers_.directory.is_live(build.builder)) packs.push_back(pack);

@@ -58,7 +58,7 @@ class PackScheduler {
   void start_builds(const StoryDescriptor& descriptor, const CatalogRecord& record, Lane lane);
   NodeRecord choose_builder(const Story& story, const PackPlan& plan) const;
   void finish_build(PackId pack, const Result<BuildPackReply>& reply);
-  void abandon_builds_of_absent_mergers();
+  void cancel_builds_of_absent_mergers();
   void fail_pack(StoryId id, PackId pack);
   void publish_packs();
 

@@ -1,4 +1,4 @@
-#include "merger/read/extent_survey.h"
+#include "merger/read/extent_scan.h"
 
 #include <map>
 
@@ -13,25 +13,25 @@ constexpr size_t kRoundExtentCount = 32;
 constexpr uint64_t kMaxScannedSegmentBytes = 16 * kKiB;
 
 // Visits the extents in rounds, earliest first. A manifest whose run table does not suffice is replaced by its extents.
-class Surveyor : public std::enable_shared_from_this<Surveyor> {
+class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
  public:
-  Surveyor(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-           MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback)
+  ExtentScanner(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
+                MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback)
       : tiers_(tiers),
         request_(request),
         freshness_(freshness),
         deadline_(deadline),
         readable_from_(readable_from),
         callback_(std::move(callback)),
-        survey_{.end = std::min(request.end, record.merged_through), .run_table = encode_run_table({})} {
+        extent_scan_{.end = std::min(request.end, record.merged_through), .run_table = encode_run_table({})} {
     add_extents(record.extents);
   }
 
   void start_round() {
     const bool is_over_budget =
-        tiers_.get_monotonic_time() >= deadline_ || survey_.run_table.size() > kMaxRunTableBytes;
+        tiers_.get_monotonic_time() >= deadline_ || extent_scan_.run_table.size() > kMaxRunTableBytes;
     if (pending_extents_.empty() || (is_over_budget && pending_extents_.begin()->first > request_.position.timestamp))
-      return finish_survey();
+      return finish_extent_scan();
     std::vector<Extent> extents;
     while (!pending_extents_.empty() && extents.size() < kRoundExtentCount) {
       extents.push_back(pending_extents_.extract(pending_extents_.begin()).mapped());
@@ -49,7 +49,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   bool needs_segment_table(const Extent& extent) const {
     if (extent.bytes.size_bytes <= kMaxScannedSegmentBytes) return false;
     return selects_latest() || (request_.selection.mode == SelectionMode::kLast && !request_.filter.run_ids.empty() &&
-                                extent.end <= survey_.end);
+                                extent.end <= extent_scan_.end);
   }
   bool uses_run_tables() const {
     return selects_latest() ||
@@ -64,14 +64,14 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   void add_extents(std::span<const Extent> extents) {
     for (const Extent& extent : extents) {
       const Timestamp start = std::max(extent.start, request_.position.timestamp);
-      if (start >= std::min(extent.end, survey_.end)) continue;
-      if (extent.is_lost) survey_.reported_times.add_range(start, start + 1ns);
+      if (start >= std::min(extent.end, extent_scan_.end)) continue;
+      if (extent.is_lost) extent_scan_.reported_times.add_range(start, start + 1ns);
       if (request_.tier && (request_.tier == Tier::kArchive) != extent.is_archived()) {
-        survey_.reported_times.add_range(start, extent.end);
+        extent_scan_.reported_times.add_range(start, extent.end);
       } else if (must_visit(extent)) {
         pending_extents_.emplace(extent.start, extent);
       } else {
-        survey_.unlisted_times.add_range(start, extent.end);
+        extent_scan_.unlisted_times.add_range(start, extent.end);
       }
     }
   }
@@ -85,7 +85,7 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
             on_done(manifest ? Result<void>() : self->handle_failure(extent, manifest.error()));
           });
     }
-    tiers_.run_tables.load_table(request_.story, extent, survey_.end, [=](const Result<std::string>& table) {
+    tiers_.run_tables.load_table(request_.story, extent, extent_scan_.end, [=](const Result<std::string>& table) {
       if (table) self->add_table(extent, *table);
       on_done(table ? Result<void>() : self->handle_failure(extent, table.error()));
     });
@@ -93,45 +93,47 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
 
   // A manifest with a run table has no lost extent.
   void add_manifest(const Extent& extent, const Manifest& manifest) {
-    if (manifest.run_table.empty() || (selects_latest() && extent.end > survey_.end)) {
+    if (manifest.run_table.empty() || (selects_latest() && extent.end > extent_scan_.end)) {
       if (selects_latest() || (request_.selection.mode != SelectionMode::kAll && !extent.excludes_loss))
         return add_extents(manifest.extents);
     } else if (uses_run_tables()) {
-      survey_.listed_manifests.push_back(extent);
+      extent_scan_.listed_manifests.push_back(extent);
       return add_table(extent, manifest.run_table);
     }
-    survey_.unlisted_times.add_range(extent.start, extent.end);
+    extent_scan_.unlisted_times.add_range(extent.start, extent.end);
   }
 
   void add_table(const Extent& extent, const std::string& table) { loaded_tables_.emplace(extent.start, table); }
 
   Result<void> handle_failure(const Extent& extent, const Error& error) {
     if (error.code != ErrorCode::kDataLoss || freshness_ == Freshness::kCached) return error;
-    survey_.unlisted_times.add_range(extent.start, extent.end);
-    if (extent.level > 0) survey_.reported_times.add_range(extent.start, extent.end);
+    extent_scan_.unlisted_times.add_range(extent.start, extent.end);
+    if (extent.level > 0) extent_scan_.reported_times.add_range(extent.start, extent.end);
     return {};
   }
 
   void finish_round() {
-    // The survey may end at the first pending extent, and a later table would then hide the latest events before it.
+    // The extent_scan may end at the first pending extent, and a later table would then hide the latest events before
+    // it.
     std::vector<std::string> tables;
     while (!loaded_tables_.empty() &&
            (pending_extents_.empty() || loaded_tables_.begin()->first < pending_extents_.begin()->first))
       tables.push_back(std::move(loaded_tables_.extract(loaded_tables_.begin()).mapped()));
     if (tables.empty()) return tiers_.runtime.post_task([self = shared_from_this()] { self->start_round(); });
-    tables.push_back(std::move(survey_.run_table));
+    tables.push_back(std::move(extent_scan_.run_table));
     tiers_.run_tables.merge_tables(std::move(tables), request_.filter,
                                    [self = shared_from_this()](Result<std::string> table) {
                                      if (!table) return self->callback_(table.error());
-                                     self->survey_.run_table = std::move(*table);
+                                     self->extent_scan_.run_table = std::move(*table);
                                      self->start_round();
                                    });
   }
 
-  void finish_survey() {
-    if (!pending_extents_.empty()) survey_.end = pending_extents_.begin()->first;
-    std::erase_if(survey_.listed_manifests, [this](const Extent& extent) { return extent.end > survey_.end; });
-    post_result(tiers_.runtime, std::move(callback_), std::move(survey_));
+  void finish_extent_scan() {
+    if (!pending_extents_.empty()) extent_scan_.end = pending_extents_.begin()->first;
+    std::erase_if(extent_scan_.listed_manifests,
+                  [this](const Extent& extent) { return extent.end > extent_scan_.end; });
+    post_result(tiers_.runtime, std::move(callback_), std::move(extent_scan_));
   }
 
   Tiers& tiers_;
@@ -139,17 +141,17 @@ class Surveyor : public std::enable_shared_from_this<Surveyor> {
   const Freshness freshness_;
   const MonotonicTime deadline_;
   const Timestamp readable_from_;
-  Callback<ExtentSurvey> callback_;
-  ExtentSurvey survey_;
+  Callback<ExtentScan> callback_;
+  ExtentScan extent_scan_;
   std::map<Timestamp, Extent> pending_extents_;     // By start.
   std::map<Timestamp, std::string> loaded_tables_;  // Not merged yet.
 };
 
 }  // namespace
 
-void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                    MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback) {
-  std::make_shared<Surveyor>(tiers, request, record, freshness, deadline, readable_from, std::move(callback))
+void scan_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
+                  MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback) {
+  std::make_shared<ExtentScanner>(tiers, request, record, freshness, deadline, readable_from, std::move(callback))
       ->start_round();
 }
 

@@ -9,7 +9,7 @@
 namespace storylog {
 
 // What the catalog and the run tables say about the range from a request's position up to `end`.
-struct ExtentSurvey {
+struct ExtentScan {
   Timestamp end;
   // If the request has a filter or selects the latest events, each matching event is in one of these two.
   std::string run_table;
@@ -19,10 +19,10 @@ struct ExtentSurvey {
   std::vector<Extent> listed_manifests;  // Those that end at or before `end`, and whose runs are in `run_table`.
 };
 
-// Surveys the request's range, or a prefix that is not empty if that takes until `deadline` or has very many runs.
+// Scans the request's range, or a prefix that is not empty if that takes until `deadline` or has very many runs.
 // Requires that `record` has the request's position. With Freshness::kCurrent, unreadable extents are unlisted times.
 // The extents below `readable_from` stay unlisted, except for manifests that may list a loss.
-void survey_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                    MonotonicTime deadline, Timestamp readable_from, Callback<ExtentSurvey> callback);
+void scan_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
+                  MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback);
 
 }  // namespace storylog

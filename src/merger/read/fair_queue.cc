@@ -47,7 +47,7 @@ void FairQueue::release_slot(ReadTicket& ticket, bool has_succeeded) {
 
 void FairQueue::remove_abandoned_reads() {
   const MonotonicTime now = runtime_.get_monotonic_time();
-  const auto is_abandoned = [now](const QueuedRead& read) { return read.ticket->abandon_time <= now; };
+  const auto is_abandoned = [now](const QueuedRead& read) { return read.ticket->cancel_time <= now; };
   for (auto next = clients_.begin(); next != clients_.end();) {
     const auto client = next++;
     for (QueuedRead& read : client->reads) {
@@ -64,7 +64,7 @@ void FairQueue::start_reads() {
     QueuedRead read = std::move(client->reads.front());
     client->reads.pop_front();
     if (!remove_if_empty(client)) clients_.splice(clients_.end(), clients_, client);
-    if (read.ticket->abandon_time <= runtime_.get_monotonic_time()) {
+    if (read.ticket->cancel_time <= runtime_.get_monotonic_time()) {
       reject_read(read, make_abandoned_error());
       continue;
     }

@@ -14,10 +14,10 @@ class FairQueue;
 
 // The state that a read shares with its caller while it passes through FairQueues.
 struct ReadTicket {
-  const void* client_key = nullptr;                   // Null for the merger's own reads.
-  MonotonicTime abandon_time = MonotonicTime::max();  // From then on, nobody needs the read unless it has started.
-  FairQueue* queue = nullptr;                         // The one in which it waits or has a slot, if any.
-  std::optional<MonotonicTime> start_time;            // Present while it has a slot.
+  const void* client_key = nullptr;                  // Null for the merger's own reads.
+  MonotonicTime cancel_time = MonotonicTime::max();  // From then on, nobody needs the read unless it has started.
+  FairQueue* queue = nullptr;                        // The one in which it waits or has a slot, if any.
+  std::optional<MonotonicTime> start_time;           // Present while it has a slot.
 };
 using ReadTicketPointer = std::shared_ptr<ReadTicket>;
 

@@ -28,7 +28,7 @@ void PageRequestTable::add_request(ReadTierRequest request, const Responder<Read
         make_error(ErrorCode::kOverloaded, "{} tier reads wait for the same page", kMaxWaiterCount));
   }
   read.waiters.push_back({responder, now, queued_reply_delay});
-  read.ticket->abandon_time = MonotonicTime::max();
+  read.ticket->cancel_time = MonotonicTime::max();
   if (!is_new) return;
   read.request = request;
   read.start_time = now;
@@ -92,7 +92,7 @@ void PageRequestTable::review_waiters(SharedRead& read, MonotonicTime now) {
     return true;
   };
   std::erase_if(read.waiters, release_waiter);
-  if (read.waiters.empty()) read.ticket->abandon_time = std::max(now, read.rejoin_deadline);
+  if (read.waiters.empty()) read.ticket->cancel_time = std::max(now, read.rejoin_deadline);
 }
 
 }  // namespace storylog

@@ -78,23 +78,23 @@ void ScanPlanner::start_attempt(const ReadTierRequest& request, bool may_read_ar
     if (!may_read_archive && attempt->request.selection.mode == SelectionMode::kLast)
       attempt->readable_from = find_merged_start(attempt->request, record);
     attempt->plan.record = *result;
-    survey_extents(tiers_, attempt->request, record, attempt->freshness, attempt->deadline, attempt->readable_from,
-                   [this, attempt](const Result<ExtentSurvey>& survey) {
-                     survey ? find_targets(attempt, *survey) : attempt->callback(survey.error());
-                   });
+    scan_extents(tiers_, attempt->request, record, attempt->freshness, attempt->deadline, attempt->readable_from,
+                 [this, attempt](const Result<ExtentScan>& extent_scan) {
+                   extent_scan ? find_targets(attempt, *extent_scan) : attempt->callback(extent_scan.error());
+                 });
   });
 }
 
-void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentSurvey& survey) {
-  Result<RunTable> runs = decode_run_table(survey.run_table);
+void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentScan& extent_scan) {
+  Result<RunTable> runs = decode_run_table(extent_scan.run_table);
   if (!runs) return attempt->callback(runs.error());
   ReadTierRequest& request = attempt->request;
   ReadTargets& targets = attempt->plan.targets;
-  attempt->plan.end = request.end = survey.end;
-  targets.times = survey.reported_times;
+  attempt->plan.end = request.end = extent_scan.end;
+  targets.times = extent_scan.reported_times;
 
   if (request.selection.mode == SelectionMode::kOperationIds) {
-    return find_id_times(tiers_, request, *attempt->plan.record, survey.end,
+    return find_id_times(tiers_, request, *attempt->plan.record, extent_scan.end,
                          [attempt, &targets](Result<IdTimes> times) {
                            if (!times) return attempt->callback(times.error());
                            for (const auto& [operation_id, range] : *times)
@@ -105,19 +105,19 @@ void ScanPlanner::find_targets(const AttemptPointer& attempt, const ExtentSurvey
   }
   if (request.selection.mode == SelectionMode::kLatest) {
     targets.runs = make_latest_targets(std::move(*runs)).runs;
-    add_times(targets.times, survey.unlisted_times);
+    add_times(targets.times, extent_scan.unlisted_times);
     TimeSet run_times;
     for (const RunSpan& span : targets.runs.spans) {
       if (span.end > request.position.timestamp) run_times.add_range(span.start, span.end);
     }
-    return rollups_.find_rollups(survey.listed_manifests, run_times, attempt->deadline,
+    return rollups_.find_rollups(extent_scan.listed_manifests, run_times, attempt->deadline,
                                  [attempt](RollupsByEnd rollups) {
                                    attempt->plan.rollups = std::move(rollups);
                                    finish_plan(*attempt);
                                  });
   }
 
-  TimeSet matching_times = survey.unlisted_times;
+  TimeSet matching_times = extent_scan.unlisted_times;
   for (const RunSpan& span : runs->spans) matching_times.add_range(span.start, span.end);
   const auto on_start_found = [attempt, &targets, matching_times](const Result<Timestamp>& start) {
     if (!start) return attempt->callback(start.error());

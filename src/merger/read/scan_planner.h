@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "merger/read/extent_survey.h"
+#include "merger/read/extent_scan.h"
 #include "merger/read/id_time_search.h"
 #include "merger/read/rollup_locator.h"
 #include "merger/read/segment_cache.h"
@@ -53,7 +53,7 @@ class ScanPlanner {
 
   void start_attempt(const ReadTierRequest& request, bool may_read_archive, Freshness freshness,
                      const Callback<PlanOutcome>& callback);
-  void find_targets(const AttemptPointer& attempt, const ExtentSurvey& survey);
+  void find_targets(const AttemptPointer& attempt, const ExtentScan& extent_scan);
   static void finish_plan(Attempt& attempt);
 
   Tiers& tiers_;

@@ -17,7 +17,8 @@ enum class KeyClass {
 
 inline KeyClass classify_key(std::string_view key) {
   if (key == kBalancerKey || key == kLastCreationKey || key == kRolledBackKey || key.starts_with("witnesses/") ||
-      key.starts_with("recovery/") || key.starts_with(kCommitMarkPrefix) || key == kAppliedRunningTimeKey || key.starts_with(kLastCreationPrefix)) {
+      key.starts_with("recovery/") || key.starts_with(kCommitMarkPrefix) || key == kAppliedRunningTimeKey ||
+      key.starts_with(kLastCreationPrefix)) {
     return KeyClass::kTransient;
   }
   return key == "clock" || key == kRunningTimeKey || key.starts_with("catalog/") ? KeyClass::kDeferred

@@ -60,7 +60,7 @@ void EpochFile::start_write() {
       [this, epochs = RecordedEpochs{epochs_.sequence + 1, epochs_.partitions}] { return write_epochs(epochs); },
       [this, callbacks = std::exchange(queued_callbacks_, {})](const Result<void>& written) {
         if (written) {
-          ++epochs_.sequence;  // Otherwise the next write must again spare the intact file.
+          ++epochs_.sequence;  // Otherwise the next write must again standby the intact file.
         } else {
           STORYLOG_LOG(kWarning, "cannot record an epoch: {}", written.error().message);
         }

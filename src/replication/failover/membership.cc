@@ -9,11 +9,11 @@ namespace {
 
 constexpr size_t kMaxMemberCount = 3;
 
-// An epoch keeps the addresses that its members had; the balancer updates those of homes and spares.
+// An epoch keeps the addresses that its members had; the balancer updates those of assignees and standbys.
 void add_keeper(std::vector<NodeEndpoint>& keepers, const PartitionRecord& record, const NodeEndpoint& node) {
   if (contains_node(keepers, node.name)) return;
-  const auto spare = std::ranges::find(record.spares, node.name, &NodeEndpoint::name);
-  keepers.push_back(spare != record.spares.end() ? *spare : node);
+  const auto standby = std::ranges::find(record.standbys, node.name, &NodeEndpoint::name);
+  keepers.push_back(standby != record.standbys.end() ? *standby : node);
 }
 
 }  // namespace
@@ -33,24 +33,24 @@ bool contains_node(const std::vector<NodeEndpoint>& nodes, std::string_view node
   return std::ranges::count(nodes, node_name, &NodeEndpoint::name) > 0;
 }
 
-bool is_home(const PartitionRecord& record, std::string_view node_name) {
-  return contains_node(record.homes, node_name);
+bool is_assignee(const PartitionRecord& record, std::string_view node_name) {
+  return contains_node(record.assignees, node_name);
 }
 
 bool is_declared_lost(const PartitionRecord& record, std::string_view node_name) {
   return std::ranges::count(record.lost_nodes, node_name) > 0;
 }
 
-bool has_home_members(const PartitionRecord& record) {
+bool has_assignee_members(const PartitionRecord& record) {
   const std::vector<EpochMember>& members = get_active_epoch(record).members;
-  return members.size() == record.homes.size() &&
-         std::ranges::all_of(members, [&](const EpochMember& member) { return is_home(record, member.node.name); });
+  return members.size() == record.assignees.size() &&
+         std::ranges::all_of(members, [&](const EpochMember& member) { return is_assignee(record, member.node.name); });
 }
 
 std::vector<NodeEndpoint> list_eligible_keepers(const PartitionRecord& record) {
-  std::vector<NodeEndpoint> keepers = record.homes;
+  std::vector<NodeEndpoint> keepers = record.assignees;
   for (const EpochMember& member : get_active_epoch(record).members) add_keeper(keepers, record, member.node);
-  for (const NodeEndpoint& spare : record.spares) add_keeper(keepers, record, spare);
+  for (const NodeEndpoint& standby : record.standbys) add_keeper(keepers, record, standby);
   return keepers;
 }
 
@@ -69,7 +69,7 @@ bool is_loss_assumed(const PartitionRecord& record) {
 }
 
 std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record) {
-  std::vector<NodeEndpoint> keepers = record.homes;
+  std::vector<NodeEndpoint> keepers = record.assignees;
   for (const EpochRecord& epoch : record.epochs) {
     for (const EpochMember& member : epoch.members) add_keeper(keepers, record, member.node);
   }
@@ -88,7 +88,7 @@ std::vector<EpochMember> select_members(const PartitionRecord& record, const Can
     if (members.size() == kMaxMemberCount || std::ranges::any_of(machines, is_shared)) continue;
     // Another process with this keeper's name may answer at its former address.
     if (keeper.member.node.name == leader.member.node.name) continue;
-    if ((keeper.is_fallback || !is_home(record, keeper.member.node.name)) && members.size() > 1) continue;
+    if ((keeper.is_fallback || !is_assignee(record, keeper.member.node.name)) && members.size() > 1) continue;
     members.push_back(keeper.member);
     machines.push_back(keeper.machine);
   }
@@ -98,10 +98,10 @@ std::vector<EpochMember> select_members(const PartitionRecord& record, const Can
 size_t get_candidate_rank(const PartitionRecord& record, std::string_view node_name) {
   const std::vector<EpochMember>& members = get_active_epoch(record).members;
   size_t rank = 0;
-  for (const NodeEndpoint& home : record.homes) {
-    if (!members.empty() && members.front().node.name == home.name) continue;
-    if (home.name == node_name) break;
-    const EpochMember* member = find_member(get_active_epoch(record), home.name);
+  for (const NodeEndpoint& assignee : record.assignees) {
+    if (!members.empty() && members.front().node.name == assignee.name) continue;
+    if (assignee.name == node_name) break;
+    const EpochMember* member = find_member(get_active_epoch(record), assignee.name);
     if (member == nullptr || member->incarnation != record.claimant) ++rank;
   }
   return rank;

@@ -13,13 +13,13 @@ const EpochRecord& get_active_epoch(const PartitionRecord& record);
 
 const EpochMember* find_member(const EpochRecord& epoch, std::string_view node_name);
 bool contains_node(const std::vector<NodeEndpoint>& nodes, std::string_view node_name);
-bool is_home(const PartitionRecord& record, std::string_view node_name);
+bool is_assignee(const PartitionRecord& record, std::string_view node_name);
 bool is_declared_lost(const PartitionRecord& record, std::string_view node_name);
 
-// Returns whether the active epoch's members are exactly the homes.
-bool has_home_members(const PartitionRecord& record);
+// Returns whether the active epoch's members are exactly the assignees.
+bool has_assignee_members(const PartitionRecord& record);
 
-// Returns each keeper once, in order of preference for membership: homes, members of the active epoch, spares.
+// Returns each keeper once, in order of preference for membership: assignees, members of the active epoch, standbys.
 std::vector<NodeEndpoint> list_eligible_keepers(const PartitionRecord& record);
 // Returns whether all members of `epoch` are among those.
 bool has_eligible_members(const PartitionRecord& record, const EpochRecord& epoch);
@@ -28,7 +28,7 @@ bool has_eligible_members(const PartitionRecord& record, const EpochRecord& epoc
 bool is_loss_accepted(const PartitionRecord& record);
 bool is_loss_assumed(const PartitionRecord& record);
 
-// Returns each keeper that may hold entries once: the homes and the members of all epochs, unless declared lost.
+// Returns each keeper that may hold entries once: the assignees and the members of all epochs, unless declared lost.
 std::vector<NodeEndpoint> list_entry_holders(const PartitionRecord& record);
 
 struct Candidate {
@@ -37,7 +37,7 @@ struct Candidate {
   bool is_fallback = false;  // It joins only a leader that would otherwise be alone.
 };
 
-// Returns the members of a new epoch: `leader`, the available homes up to three members in all, and one other
+// Returns the members of a new epoch: `leader`, the available assignees up to three members in all, and one other
 // keeper if that leaves the leader alone. `available` is in order of preference, fallbacks last, and may include the
 // leader.
 //
@@ -47,7 +47,7 @@ struct Candidate {
 std::vector<EpochMember> select_members(const PartitionRecord& record, const Candidate& leader,
                                         const std::vector<Candidate>& available);
 
-// Returns how many candidates start a failover before `node_name`. The suspected leader and non-homes are last.
+// Returns how many candidates start a failover before `node_name`. The suspected leader and non-assignees are last.
 // A member with an unfinished claim does not count, because it has had its turn.
 size_t get_candidate_rank(const PartitionRecord& record, std::string_view node_name);
 

@@ -11,7 +11,7 @@ class MissingLogs {
  public:
   explicit MissingLogs(ReplicationContext& context) : context_(context) {}
 
-  // Returns the size that a home has recently reported, or 0. Repeated calls keep it current.
+  // Returns the size that an assignee has recently reported, or 0. Repeated calls keep it current.
   uint64_t poll_size_bytes(const PartitionRecord& record) {
     constexpr Duration kRequestInterval = 500ms;
     constexpr Duration kReplyLifetime = 10s;
@@ -24,8 +24,9 @@ class MissingLogs {
         log.size_bytes = reply->size_bytes;
         log.expiry_time = expiry_time;
       });
-      for (const NodeEndpoint& home : record.homes) {
-        if (!context_.is_self(home)) context_.fetch_rpc.call(home.address, GetLogSizeRequest{record.id}, 1s, on_reply);
+      for (const NodeEndpoint& assignee : record.assignees) {
+        if (!context_.is_self(assignee))
+          context_.fetch_rpc.call(assignee.address, GetLogSizeRequest{record.id}, 1s, on_reply);
       }
     }
     return now < log.expiry_time ? log.size_bytes : 0;

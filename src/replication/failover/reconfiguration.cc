@@ -139,7 +139,7 @@ void Reconfiguration::advance_steps() {
   if (is_finished()) return;
   if (has_claim() && !holds_last_claim()) {
     STORYLOG_COVER("replication.claim_superseded");
-    return abandon_attempt("another keeper claimed a later epoch");
+    return cancel_attempt("another keeper claimed a later epoch");
   }
   if (step_ == Step::kActivate && get_active_epoch(state_.key.get_record()).number == epoch_.number)
     return enter_step(Step::kFinished);
@@ -149,7 +149,7 @@ void Reconfiguration::advance_steps() {
   // A salvage copies the whole log on this keeper's disk, and cannot wait for a peer.
   if (step_ != Step::kSalvage && state_.context.get_monotonic_time() - step_start_time_ > timeout &&
       !is_transferring()) {
-    return abandon_attempt(fmt::format("step {} timed out", get_step_name()));
+    return cancel_attempt(fmt::format("step {} timed out", get_step_name()));
   }
   if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
   if (step_ == Step::kFetch) evaluate_fetch();
@@ -226,7 +226,7 @@ bool Reconfiguration::must_wait_for_address_test(bool can_proceed) {
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (address_test_ != AddressTest::kNotStarted || !reply || node.name == state_.get_node_name()) continue;
     if (node.name == members.front().node.name && !probe_.is_finished()) continue;  // Its link may be the slow one.
-    // A spare answers each probe without a leader, so its reply does not show that a failover is likely.
+    // A standby answers each probe without a leader, so its reply does not show that a failover is likely.
     if (!can_proceed && find_member(get_active_epoch(initial_version_.record), node.name) == nullptr) continue;
     start_address_test(node);
   }
@@ -245,7 +245,7 @@ void Reconfiguration::start_address_test(const NodeEndpoint& tester) {
     if (is_conclusive_failure(state_.context, *reply, send_time, request.timeout) &&
         !state_.context.missed_commit_time) {
       state_.context.missed_commit_time = state_.context.get_monotonic_time();
-      return abandon_attempt("a peer cannot connect to this keeper");
+      return cancel_attempt("a peer cannot connect to this keeper");
     }
     state_.schedule_update();
   };
@@ -257,7 +257,7 @@ void Reconfiguration::handle_confirmed_leader(const ProbeReply& reply) {
   if (reply.is_leader && reply.has_leader) state_.context.missed_commit_time = state_.context.get_monotonic_time();
   const Duration probe_duration = state_.context.get_monotonic_time() - step_start_time_;
   if (reply.has_leader || probe_duration >= 2 * get_probe_grace_period(state_.context))
-    abandon_attempt("a peer has a leader");
+    cancel_attempt("a peer has a leader");
 }
 
 // In a planned change, an unreachable member keeps its copy for as long as its established connections work.
@@ -276,26 +276,26 @@ std::optional<std::string> Reconfiguration::find_obsolescence_cause() const {
 }
 
 void Reconfiguration::evaluate_probe() {
-  if (std::optional<std::string> cause = find_obsolescence_cause()) return abandon_attempt(std::move(*cause));
+  if (std::optional<std::string> cause = find_obsolescence_cause()) return cancel_attempt(std::move(*cause));
   const ReplicationContext& context = state_.context;
   FenceQuorum expected_quorum(initial_version_.record);
   // If the snapshot that this keeper needs is lost, it stays behind any peer that has an outdated log.
   const bool can_catch_up = !is_loss_accepted(initial_version_.record) || catch_up_.check_recoverable();
   std::vector<Candidate> available;
-  // A spare receives no entries, so only the members know that the links are saturated.
+  // A standby receives no entries, so only the members know that the links are saturated.
   Duration grace_period = get_probe_grace_period(context);
   for (const auto& [node, reply] : probe_.get_peers()) {
     if (!reply) continue;
     const ReplicaStatus& status = reply->status;
     if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_))
       return handle_confirmed_leader(*reply);
-    // A spare keeps the entries that it copied for an abandoned epoch, although no recorded epoch names it.
+    // A standby keeps the entries that it copied for an abandoned epoch, although no recorded epoch names it.
     const bool can_extend_salvage =
         is_loss_accepted(initial_version_.record) && status.durable_index >= state_.store.find_first_missing();
     if (can_extend_salvage || (can_catch_up && status.durable_index > state_.applied_index + kMaxCandidateLag)) {
       catch_up_.add_source(node);
       state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
-      return abandon_attempt("this keeper must catch up first");
+      return cancel_attempt("this keeper must catch up first");
     }
     grace_period = std::max(grace_period, status.link_delay);
     expected_quorum.add_reply(node.name, {.incarnation = status.incarnation});
@@ -319,26 +319,27 @@ void Reconfiguration::evaluate_probe() {
     return;
   const bool needs_two_machines = initial_version_.record.failure_domain == FailureDomain::kMachine;
   if (needs_two_machines && epoch_.members.size() == 1 && available.size() > 1)
-    return abandon_attempt(describe_single_keeper_machine(self));
-  if (!can_proceed) return abandon_attempt("too few keepers are reachable");
-  // Its claim gives a former home a role, so it would otherwise fence every epoch and activate none.
-  if (!has_eligible_members(initial_version_.record, epoch_)) return abandon_attempt("this keeper is not eligible");
+    return cancel_attempt(describe_single_keeper_machine(self));
+  if (!can_proceed) return cancel_attempt("too few keepers are reachable");
+  // Its claim gives a former assignee a role, so it would otherwise fence every epoch and activate none.
+  if (!has_eligible_members(initial_version_.record, epoch_)) return cancel_attempt("this keeper is not eligible");
   if (cause_ == ReconfigurationCause::kMembersDiffer &&
       have_same_incarnations(epoch_.members, get_active_epoch(initial_version_.record).members)) {
-    if (!is_home(initial_version_.record, self.name)) hand_over_to_home(available);
-    return abandon_attempt("the members would not change");
+    if (!is_assignee(initial_version_.record, self.name)) hand_over_to_assignee(available);
+    return cancel_attempt("the members would not change");
   }
   claim_epoch();
 }
 
-// A home on this leader's machine cannot join the epoch, so it never becomes a follower that could take over.
-void Reconfiguration::hand_over_to_home(const std::vector<Candidate>& available) {
-  const auto is_home_member = [this](const EpochMember& member) {
-    return is_home(initial_version_.record, member.node.name);
+// An assignee on this leader's machine cannot join the epoch, so it never becomes a follower that could take over.
+void Reconfiguration::hand_over_to_assignee(const std::vector<Candidate>& available) {
+  const auto is_assignee_member = [this](const EpochMember& member) {
+    return is_assignee(initial_version_.record, member.node.name);
   };
-  const auto home = std::ranges::find_if(available, is_home_member, &Candidate::member);
-  if (home == available.end() || home->is_fallback || std::ranges::any_of(epoch_.members, is_home_member)) return;
-  state_.context.control_rpc.notify(home->member.node.address, HandoverRequest{initial_version_});
+  const auto assignee = std::ranges::find_if(available, is_assignee_member, &Candidate::member);
+  if (assignee == available.end() || assignee->is_fallback || std::ranges::any_of(epoch_.members, is_assignee_member))
+    return;
+  state_.context.control_rpc.notify(assignee->member.node.address, HandoverRequest{initial_version_});
 }
 
 void Reconfiguration::claim_epoch() {
@@ -349,7 +350,7 @@ void Reconfiguration::claim_epoch() {
   if (is_loss_accepted(record))
     record.salvage_number = std::max(record.salvage_number, record.epochs.back().base_index >> kSalvageIndexShift) + 1;
   state_.key.compare_and_swap(record, scope_.bind([this] {
-    if (!holds_last_claim()) return abandon_attempt("the claim failed");
+    if (!holds_last_claim()) return cancel_attempt("the claim failed");
     claim_duration_ = state_.context.get_monotonic_time() - step_start_time_;
     enter_step(Step::kFence);
     for (const NodeEndpoint& node : keepers_) {
@@ -400,7 +401,7 @@ void Reconfiguration::handle_fence_reply(const NodeEndpoint& node, const FenceRe
 
 void Reconfiguration::read_commit_mark() {
   const auto on_read = [this](const Result<StoredRecord<CommitMark>>& stored) {
-    if (!stored && stored.error().code != ErrorCode::kDataLoss) return abandon_attempt(stored.error().message);
+    if (!stored && stored.error().code != ErrorCode::kDataLoss) return cancel_attempt(stored.error().message);
     if (!stored) STORYLOG_LOG(kError, "{}", stored.error());
     commit_mark_ = stored && stored->record ? *stored->record : CommitMark();
     evaluate_fence_replies();
@@ -410,7 +411,7 @@ void Reconfiguration::read_commit_mark() {
 
 void Reconfiguration::evaluate_fence_replies() {
   if (!quorum_.is_reached()) {
-    if (pending_fence_count_ == 0) abandon_attempt("too few members were fenced");
+    if (pending_fence_count_ == 0) cancel_attempt("too few members were fenced");
     return;
   }
   if (!commit_mark_ && !quorum_.has_continuous_quorum()) return read_commit_mark();
@@ -438,7 +439,7 @@ void Reconfiguration::fetch_carried_entries() {
       plan_.log_end, scope_.bind([this](const Result<FetchedEntries>& fetched) {
         if (!fetched || fetched->entries.empty()) {
           STORYLOG_COVER("replication.carry_over_fetch_failed");
-          return abandon_attempt(fmt::format("cannot fetch the uncommitted entries from {}", plan_.source_name));
+          return cancel_attempt(fmt::format("cannot fetch the uncommitted entries from {}", plan_.source_name));
         }
         carried_entries_.insert(carried_entries_.end(), fetched->entries.begin(), fetched->entries.end());
         step_start_time_ = state_.context.get_monotonic_time();
@@ -514,7 +515,7 @@ void Reconfiguration::activate_epoch() {
   const PartitionRecord& record = state_.key.get_record();
   if (!holds_last_claim() || get_active_epoch(record).number == epoch_.number) return state_.schedule_update();
   // A keeper that the record has ceased to name counts as drained, so its disk may be discarded at any time.
-  if (!has_eligible_members(record, epoch_)) return abandon_attempt("a member is no longer eligible");
+  if (!has_eligible_members(record, epoch_)) return cancel_attempt("a member is no longer eligible");
   // A change by the balancer fails the swap but leaves the claim valid, so the next call repeats it.
   state_.key.compare_and_swap(make_activating_record(), scope_.bind([this] { activate_epoch(); }));
 }

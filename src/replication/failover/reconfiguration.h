@@ -63,7 +63,7 @@ class Reconfiguration {
   std::string_view get_step_name() const;
   void enter_step(Step step);
   void fail_attempt(Error error);
-  void abandon_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
+  void cancel_attempt(std::string reason) { fail_attempt({ErrorCode::kUnavailable, std::move(reason)}); }
   bool holds_last_claim() const;
   // Returns for how long the other candidates wait for the current step after the claim.
   Duration get_step_timeout() const;
@@ -84,7 +84,7 @@ class Reconfiguration {
   bool must_avoid_unreachable(const NodeEndpoint& node, const ReplicaStatus& status) const;
   std::optional<std::string> find_obsolescence_cause() const;
   void evaluate_probe();
-  void hand_over_to_home(const std::vector<Candidate>& available);
+  void hand_over_to_assignee(const std::vector<Candidate>& available);
   void claim_epoch();
   bool is_hard_to_reach(const NodeEndpoint& node) const;
   void send_fence(const NodeEndpoint& node);

@@ -118,7 +118,7 @@ bool FollowerStream::has_failed() const {
   return context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
 }
 
-bool FollowerStream::has_much_faster_disk() const {
+bool FollowerStream::is_leader_sync_stalled() const {
   const ReplicationContext& context = state_.context;
   // Beyond the gap between entries, the follower's silence is a sync that it has not reported yet.
   const Duration silence = context.get_monotonic_time() - last_acknowledgement_time_ - context.options.idle_interval;

@@ -33,7 +33,7 @@ class FollowerStream {
   // Returns for how long the follower has been able to take over at once, or nullopt if it is not now.
   std::optional<Duration> get_ready_duration() const;
   // Returns whether the leader's sync has stalled for far longer than the follower's syncs take.
-  bool has_much_faster_disk() const;
+  bool is_leader_sync_stalled() const;
   // Returns whether the last acknowledgement proved that the leader's clock is too far behind the follower's.
   bool is_clock_ahead() const { return is_clock_ahead_; }
 

@@ -230,7 +230,7 @@ bool Leader::is_degraded(const ReplicaStatus& status) const {
 
 bool Leader::must_step_down() const {
   const ReplicationContext& context = state_.context;
-  return context.is_stopping || !is_home(state_.key.get_record(), state_.get_node_name()) ||
+  return context.is_stopping || !is_assignee(state_.key.get_record(), state_.get_node_name()) ||
          std::ranges::all_of(followers_, &FollowerStream::is_clock_ahead);
 }
 
@@ -251,15 +251,15 @@ const EpochMember* Leader::select_successor() const {
     const FollowerStream& follower = *followers_[index - 1];
     const EpochMember& member = follower.get_member();
     const std::optional<Duration> ready_duration = follower.get_ready_duration();
-    if (!ready_duration || !is_home(record, member.node.name)) continue;
-    const bool is_required = must_step_down() || follower.has_much_faster_disk();
+    if (!ready_duration || !is_assignee(record, member.node.name)) continue;
+    const bool is_required = must_step_down() || follower.is_leader_sync_stalled();
     const ReplicaStatus& status = follower.get_status();
     if (status.declines_leadership || follower.get_resource_level() == ResourceLevel::kExhausted ||
         latencies_.get_slow_duration(index) > 0ns) {
       if (is_required) degraded_successor = &member;
       continue;
     }
-    const bool is_preferred = member.node.name == record.homes.front().name && !follower.is_clock_ahead();
+    const bool is_preferred = member.node.name == record.assignees.front().name && !follower.is_clock_ahead();
     const Duration healthy_duration = std::min(*ready_duration, latencies_.get_normal_duration(index));
     if (is_required || is_degraded(status) ||
         (is_preferred && healthy_duration >= state_.context.options.leader_return_delay))

@@ -27,16 +27,19 @@ size_t sum_sizes(const std::vector<PayloadRange>& payload_ranges) {
 size_t estimate_content_bytes(const StoredEntry& entry) {
   constexpr size_t kAssumedCompressionRatio = 16;
   if (entry.record.encoding == WalEncoding::kPlain) return entry.record.payload_size;
-  return entry.blocks.empty() ? kAssumedCompressionRatio * entry.record.payload_size : entry.blocks.back().content_offset;
+  return entry.blocks.empty() ? kAssumedCompressionRatio * entry.record.payload_size
+                              : entry.blocks.back().content_offset;
 }
 
 // A lagging replica can replace its damaged copy by a compacted one before it learns that the events are published.
 // A read from the disk verifies the checksum anyway.
 bool is_range_erased(const StoredEntry& entry, const PayloadRange& range) {
   if (!entry.is_replacement) return false;
-  if (range.offset + range.size > (entry.blocks.empty() ? entry.record.payload_size : entry.blocks.back().content_offset))
+  if (range.offset + range.size >
+      (entry.blocks.empty() ? entry.record.payload_size : entry.blocks.back().content_offset))
     return true;
-  return entry.content && compute_hash32(entry.content->payload.view().substr(range.offset, range.size)) != range.checksum;
+  return entry.content &&
+         compute_hash32(entry.content->payload.view().substr(range.offset, range.size)) != range.checksum;
 }
 
 // `blocks` is empty to read the stored bytes as they are.
@@ -213,7 +216,8 @@ void EntryStore::replace_entries(std::vector<LogEntry> entries, Callback<void> c
     copies.push_back(std::make_shared<StoredEntry>(
         StoredEntry{.record = records.back().record, .blocks = list_blocks(entry.content), .is_synced = true}));
   }
-  const bool has_trim_record = trim_record_.file && entries.front().index <= trim_index_ && trim_index_ <= entries.back().index;
+  const bool has_trim_record =
+      trim_record_.file && entries.front().index <= trim_index_ && trim_index_ <= entries.back().index;
   if (has_trim_record) records.push_back({make_trim_record(Epoch(), trim_index_)});
   auto on_written = [this, has_trim_record, trim_index = trim_index_, copies = std::move(copies),
                      callback = std::move(callback)](const Result<std::vector<WalLocation>>& locations) {

@@ -56,7 +56,7 @@ struct MachineId {
 struct PartitionRoute {
   PartitionId partition;
   Epoch epoch;                        // Of two routes, the one with the higher epoch is newer.
-  std::vector<NodeEndpoint> keepers;  // The leader, the other members, then the homes that are not members.
+  std::vector<NodeEndpoint> keepers;  // The leader, the other members, then the assignees that are not members.
   uint32_t member_count = 0;
   ClusterId cluster;  // Only coordinators set it.
 

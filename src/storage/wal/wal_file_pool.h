@@ -20,7 +20,7 @@ struct WalFile {
   bool is_recovered = false;         // An earlier process wrote it.
   uint64_t previous_size_bytes = 0;  // Of the records of its previous use. Only zeros follow them.
   uint64_t recycled_size_bytes = 0;  // Its size on the disk when it was recycled.
-  bool is_compacted = false;  // This process wrote it at once, for one partition.
+  bool is_compacted = false;         // This process wrote it at once, for one partition.
 };
 
 // Returns the numbers and paths of the files in `directory`, in order. Blocks.

@@ -1,6 +1,6 @@
 // The compressed form of log entries and read pages.
-#include "fuzz/targets/fuzz_target.h"
 #include "core/compressed_blocks.h"
+#include "fuzz/targets/fuzz_target.h"
 
 namespace storylog::fuzz {
 

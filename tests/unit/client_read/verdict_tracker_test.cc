@@ -88,7 +88,7 @@ class RandomRead {
     const StoryPosition position = shard.source.get_fetch_position();
     if (is_provisional && position.timestamp >= shard.closed_through && random_.draw_bool(0.2)) {
       was_frozen = shard.is_abandoned = true;
-      return shard.source.abandon_remainder();
+      return shard.source.mark_remainder_unreadable();
     }
     StoryPosition next_position{is_provisional ? kEnd : std::min(shard.closed_through, shard.source.get_end())};
     auto event = shard.stored_events.lower_bound({position.timestamp, shard.story, position.operation_id});

@@ -47,7 +47,7 @@ TEST_F(SpoolMonitorTest, NeitherAPauseNorASlowDiskEndsAFlush) {
 }
 
 TEST_F(SpoolMonitorTest, LaterFlushesOfAnOutageWaitLess) {
-  monitor.abandon_flush(now);
+  monitor.record_unfinished_flush(now);
   EXPECT_TRUE(monitor.has_flush_timed_out(monitor.compute_flush_deadline(now), now));
   monitor.handle_progress();
   EXPECT_FALSE(monitor.has_flush_timed_out(monitor.compute_flush_deadline(now), now));

@@ -50,16 +50,17 @@ class ClusterViewBuilder {
     }
   }
 
-  // Gives each partition an epoch of one live home per machine, which have all caught up.
+  // Gives each partition an epoch of one live assignee per machine, which have all caught up.
   void activate_epochs() {
     for (auto& [name, node] : view_.nodes) node.load = {};
     for (auto& [id, partition] : view_.partitions) {
       EpochRecord epoch{.number = {++partition.last_claimed_epoch.value}};
       std::set<std::string> machines;
-      for (const NodeEndpoint& home : partition.homes) {
-        if (!view_.is_live(home.name) || !machines.insert(view_.nodes[home.name].status.node.machine).second) continue;
-        view_.nodes[home.name].load.partitions.push_back({id, epoch.number, epoch.members.empty(), true});
-        epoch.members.push_back({home});
+      for (const NodeEndpoint& assignee : partition.assignees) {
+        if (!view_.is_live(assignee.name) || !machines.insert(view_.nodes[assignee.name].status.node.machine).second)
+          continue;
+        view_.nodes[assignee.name].load.partitions.push_back({id, epoch.number, epoch.members.empty(), true});
+        epoch.members.push_back({assignee});
       }
       if (!epoch.members.empty()) partition.epochs = {epoch};
     }

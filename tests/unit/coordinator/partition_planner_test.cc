@@ -18,37 +18,38 @@ class PartitionPlannerTest : public testing::Test, public ClusterViewBuilder {
  protected:
   struct Usage {
     int leader_count = 0;
-    int home_count = 0;
+    int assignee_count = 0;
     std::set<std::string> peers;
   };
 
   std::map<std::string, Usage> count_usage() {
     std::map<std::string, Usage> usage;
     for (const auto& [id, partition] : get_view().partitions) {
-      ++usage[partition.homes.front().name].leader_count;
-      for (const NodeEndpoint& home : partition.homes) {
-        ++usage[home.name].home_count;
-        for (const NodeEndpoint& peer : partition.homes) usage[home.name].peers.insert(peer.name);
-        usage[home.name].peers.erase(home.name);
+      ++usage[partition.assignees.front().name].leader_count;
+      for (const NodeEndpoint& assignee : partition.assignees) {
+        ++usage[assignee.name].assignee_count;
+        for (const NodeEndpoint& peer : partition.assignees) usage[assignee.name].peers.insert(peer.name);
+        usage[assignee.name].peers.erase(assignee.name);
       }
     }
     return usage;
   }
 
-  void expect_balanced_placement(size_t keeper_count, int max_home_count = 3) {
+  void expect_balanced_placement(size_t keeper_count, int max_assignee_count = 3) {
     const std::map<std::string, Usage> usage = count_usage();
     EXPECT_EQ(usage.size(), keeper_count);
     for (const auto& [name, keeper] : usage) {
       EXPECT_EQ(keeper.leader_count, 1) << name;
-      EXPECT_LE(keeper.home_count, max_home_count) << name;
+      EXPECT_LE(keeper.assignee_count, max_assignee_count) << name;
       EXPECT_LE(keeper.peers.size(), 12U) << name;
     }
   }
 
-  void expect_distinct_homes(std::string NodeRecord::*field, size_t expected_count = 3) {
+  void expect_distinct_assignees(std::string NodeRecord::*field, size_t expected_count = 3) {
     for (const auto& [id, partition] : get_view().partitions) {
       std::set<std::string> values;
-      for (const NodeEndpoint& home : partition.homes) values.insert(get_view().nodes.at(home.name).status.node.*field);
+      for (const NodeEndpoint& assignee : partition.assignees)
+        values.insert(get_view().nodes.at(assignee.name).status.node.*field);
       EXPECT_THAT(values, SizeIs(expected_count)) << id.value;
     }
   }
@@ -68,11 +69,11 @@ TEST_F(PartitionPlannerTest, KeepersThatStartTogetherNeedNoLaterMove) {
   }
 }
 
-TEST_F(PartitionPlannerTest, GrowsFromTwoHomesToThree) {
+TEST_F(PartitionPlannerTest, GrowsFromTwoAssigneesToThree) {
   start_keepers(2);
-  expect_distinct_homes(&NodeRecord::name, 2);
+  expect_distinct_assignees(&NodeRecord::name, 2);
   start_keepers(3);
-  expect_distinct_homes(&NodeRecord::name);
+  expect_distinct_assignees(&NodeRecord::name);
   expect_balanced_placement(3);
 }
 
@@ -82,7 +83,7 @@ TEST_F(PartitionPlannerTest, BalancesKeepersThatJoinOneByOne) {
     apply_all_plans();
     if (index >= 2) expect_balanced_placement(index + 1, 4);
   }
-  expect_distinct_homes(&NodeRecord::name);
+  expect_distinct_assignees(&NodeRecord::name);
 }
 
 TEST_F(PartitionPlannerTest, Spreads500KeepersThatStartInRandomOrderOverMachines) {
@@ -95,16 +96,16 @@ TEST_F(PartitionPlannerTest, Spreads500KeepersThatStartInRandomOrderOverMachines
   }
   apply_all_plans();
   expect_balanced_placement(500, 4);
-  expect_distinct_homes(&NodeRecord::machine);
+  expect_distinct_assignees(&NodeRecord::machine);
 }
 
-TEST_F(PartitionPlannerTest, SpreadsHomesOverZonesThatStartOneAfterAnother) {
+TEST_F(PartitionPlannerTest, SpreadsAssigneesOverZonesThatStartOneAfterAnother) {
   for (int index = 0; index < 90; ++index) {
     add_keeper(index, fmt::format("zone-{}", index / 30));
     if (index % 30 == 29) apply_all_plans();
   }
   expect_balanced_placement(90, 4);
-  expect_distinct_homes(&NodeRecord::zone);
+  expect_distinct_assignees(&NodeRecord::zone);
 }
 
 TEST_F(PartitionPlannerTest, FewPairsOfKeepersShareAPartition) {
@@ -121,17 +122,17 @@ TEST_F(PartitionPlannerTest, FewPairsOfKeepersShareAPartition) {
 TEST_F(PartitionPlannerTest, SeparatesZonesOfAnySize) {
   for (int index = 0; index < 21; ++index) add_keeper(index, index == 0 ? "small" : fmt::format("zone-{}", index % 2));
   apply_all_plans();
-  expect_distinct_homes(&NodeRecord::zone);
+  expect_distinct_assignees(&NodeRecord::zone);
   for (const auto& [id, partition] : get_view().partitions) {
     EXPECT_EQ(partition.failure_domain, FailureDomain::kZone);
-    std::set<std::string> spare_zones;
-    for (const NodeEndpoint& spare : partition.spares)
-      spare_zones.insert(get_view().nodes[spare.name].status.node.zone);
-    EXPECT_THAT(spare_zones, SizeIs(2)) << "the small zone has no further keeper";
+    std::set<std::string> standby_zones;
+    for (const NodeEndpoint& standby : partition.standbys)
+      standby_zones.insert(get_view().nodes[standby.name].status.node.zone);
+    EXPECT_THAT(standby_zones, SizeIs(2)) << "the small zone has no further keeper";
   }
 }
 
-TEST_F(PartitionPlannerTest, MovesHomesOnceAllKeepersHaveZones) {
+TEST_F(PartitionPlannerTest, MovesAssigneesOnceAllKeepersHaveZones) {
   start_keepers(12);
   for (int index = 0; index < 12; ++index) {
     for (const auto& [id, partition] : get_view().partitions)
@@ -139,7 +140,7 @@ TEST_F(PartitionPlannerTest, MovesHomesOnceAllKeepersHaveZones) {
     get_keeper(index).status.node.zone = fmt::format("zone-{}", index / 4);
     apply_all_plans();
   }
-  expect_distinct_homes(&NodeRecord::zone);
+  expect_distinct_assignees(&NodeRecord::zone);
   expect_balanced_placement(12, 4);
   for (const auto& [id, partition] : get_view().partitions) EXPECT_EQ(partition.failure_domain, FailureDomain::kZone);
 }
@@ -150,13 +151,13 @@ TEST_F(PartitionPlannerTest, OverloadedKeeperOfANewZoneGetsNoFurtherPartition) {
   add_keeper(12, "new");
   get_keeper(12).averages.utilization = 0.9;
   apply_all_plans();
-  EXPECT_EQ(count_usage()[get_name(12)].home_count, 3);
+  EXPECT_EQ(count_usage()[get_name(12)].assignee_count, 3);
   get_keeper(12).averages.utilization = 0.5;
   apply_all_plans();
-  expect_distinct_homes(&NodeRecord::zone);
+  expect_distinct_assignees(&NodeRecord::zone);
 }
 
-TEST_F(PartitionPlannerTest, KeepsTheHomesOfAnAbsentZoneUnlessThereIsAFourth) {
+TEST_F(PartitionPlannerTest, KeepsTheAssigneesOfAnAbsentZoneUnlessThereIsAFourth) {
   for (const int zone_count : {3, 4}) {
     get_view() = {};
     for (int index = 0; index < 12; ++index) add_keeper(index, fmt::format("zone-{}", index % zone_count));
@@ -164,7 +165,7 @@ TEST_F(PartitionPlannerTest, KeepsTheHomesOfAnAbsentZoneUnlessThereIsAFourth) {
     for (int index = 0; index < 12; index += zone_count) stop_keeper(index, 1h);
     activate_epochs();
     apply_all_plans();
-    expect_distinct_homes(&NodeRecord::zone);
+    expect_distinct_assignees(&NodeRecord::zone);
     EXPECT_EQ(count_usage().contains(get_name(0)), zone_count == 3);
   }
 }
@@ -174,24 +175,24 @@ TEST_F(PartitionPlannerTest, CreatesNothingOnOneMachine) {
   EXPECT_THAT(plan_changes(), IsEmpty());
 }
 
-TEST_F(PartitionPlannerTest, MakesTheOnlyKeeperOnAnotherMachineAHomeOfEveryPartition) {
+TEST_F(PartitionPlannerTest, MakesTheOnlyKeeperOnAnotherMachineAnAssigneeOfEveryPartition) {
   for (int index = 0; index < 30; ++index) add_keeper(index, "", index == 0 ? "small" : "large");
   apply_all_plans();
-  expect_distinct_homes(&NodeRecord::name, 2);
-  expect_distinct_homes(&NodeRecord::machine, 2);
+  expect_distinct_assignees(&NodeRecord::name, 2);
+  expect_distinct_assignees(&NodeRecord::machine, 2);
   for (const auto& [name, keeper] : count_usage()) EXPECT_EQ(keeper.leader_count, 1) << name;
 }
 
-TEST_F(PartitionPlannerTest, KeepsTheHomesOfAnAbsentMachineIfThereIsNoFourth) {
+TEST_F(PartitionPlannerTest, KeepsTheAssigneesOfAnAbsentMachineIfThereIsNoFourth) {
   for (int index = 0; index < 9; ++index) add_keeper(index, "", fmt::format("machine-{}", index / 3));
   apply_all_plans();
   for (int index = 0; index < 3; ++index) stop_keeper(index, 1h);
   activate_epochs();
   apply_all_plans();
-  expect_distinct_homes(&NodeRecord::machine);
+  expect_distinct_assignees(&NodeRecord::machine);
 }
 
-TEST_F(PartitionPlannerTest, SeparatesHomesAndSparesWhoseMachinesTurnOutToBeOne) {
+TEST_F(PartitionPlannerTest, SeparatesAssigneesAndStandbysWhoseMachinesTurnOutToBeOne) {
   for (const int machine_count : {2, 3}) {
     get_view() = {};
     start_keepers(12);
@@ -202,11 +203,11 @@ TEST_F(PartitionPlannerTest, SeparatesHomesAndSparesWhoseMachinesTurnOutToBeOne)
       add_keeper(index, "", fmt::format("machine-{}", index * machine_count / 12));
     activate_epochs();
     apply_all_plans();
-    expect_distinct_homes(&NodeRecord::name, machine_count);
-    expect_distinct_homes(&NodeRecord::machine, machine_count);
+    expect_distinct_assignees(&NodeRecord::name, machine_count);
+    expect_distinct_assignees(&NodeRecord::machine, machine_count);
     for (const auto& [name, keeper] : count_usage()) EXPECT_EQ(keeper.leader_count, 1) << name;
     for (const auto& [id, partition] : get_view().partitions)
-      EXPECT_NE(get_machine(partition.spares.at(0)), get_machine(partition.spares.at(1)));
+      EXPECT_NE(get_machine(partition.standbys.at(0)), get_machine(partition.standbys.at(1)));
   }
 }
 
@@ -217,7 +218,7 @@ TEST_F(PartitionPlannerTest, NewKeeperTakesOverASurplusPartitionThatHasAFollower
   apply_all_plans();
   add_keeper(6, "", "machine-2");
   apply_all_plans();
-  expect_distinct_homes(&NodeRecord::machine);
+  expect_distinct_assignees(&NodeRecord::machine);
   for (const auto& [name, keeper] : count_usage()) EXPECT_EQ(keeper.leader_count, 1) << name;
   EXPECT_EQ(count_usage()[get_name(6)].leader_count, 1);
 }
@@ -230,7 +231,7 @@ TEST_F(PartitionPlannerTest, ReplacesAbsentKeeperOnlyAfterTimeout) {
   stop_keeper(2, kReplaceAfter);
   apply_all_plans();
   EXPECT_FALSE(count_usage().contains(get_name(2)));
-  expect_distinct_homes(&NodeRecord::name);
+  expect_distinct_assignees(&NodeRecord::name);
 }
 
 TEST_F(PartitionPlannerTest, NewKeeperTakesOverTheSurplusPartition) {
@@ -251,34 +252,37 @@ TEST_F(PartitionPlannerTest, KeepsAbsentKeeperWithoutReplacement) {
   EXPECT_THAT(plan_changes(), IsEmpty());
 }
 
-TEST_F(PartitionPlannerTest, KeepsHomesThatOnlyTheCoordinatorCannotReach) {
+TEST_F(PartitionPlannerTest, KeepsAssigneesThatOnlyTheCoordinatorCannotReach) {
   start_keepers(20);
   for (int index = 0; index < 12; ++index) stop_keeper(index, 1h);
   for (const PartitionRecord& partition : plan_changes()) {
-    for (const NodeEndpoint& home : get_view().partitions.at(partition.id).homes) {
-      EXPECT_TRUE(contains_node(partition.homes, home.name));
+    for (const NodeEndpoint& assignee : get_view().partitions.at(partition.id).assignees) {
+      EXPECT_TRUE(contains_node(partition.assignees, assignee.name));
     }
   }
 }
 
-TEST_F(PartitionPlannerTest, WaitsForCatchUpBeforeChangingAnotherHome) {
+TEST_F(PartitionPlannerTest, WaitsForCatchUpBeforeChangingAnotherAssignee) {
   start_keepers(6);
   PartitionRecord& partition = get_view().partitions.begin()->second;
-  const std::vector<NodeEndpoint> drained_homes = partition.homes;
-  for (const NodeEndpoint& home : drained_homes) get_view().nodes[home.name].status.state = NodeState::kDraining;
-  const auto count_drained_homes = [&] {
-    return std::ranges::count_if(partition.homes,
-                                 [&](const auto& home) { return contains_node(drained_homes, home.name); });
+  const std::vector<NodeEndpoint> drained_assignees = partition.assignees;
+  for (const NodeEndpoint& assignee : drained_assignees)
+    get_view().nodes[assignee.name].status.state = NodeState::kDraining;
+  const auto count_drained_assignees = [&] {
+    return std::ranges::count_if(partition.assignees,
+                                 [&](const auto& assignee) { return contains_node(drained_assignees, assignee.name); });
   };
   for (int round = 0; round < 3; ++round) {
     for (const PartitionRecord& changed : plan_changes()) get_view().partitions[changed.id] = changed;
   }
-  EXPECT_EQ(count_drained_homes(), 2);
-  for (const NodeEndpoint& home : drained_homes) EXPECT_FALSE(get_view().is_drained(get_view().nodes[home.name]));
+  EXPECT_EQ(count_drained_assignees(), 2);
+  for (const NodeEndpoint& assignee : drained_assignees)
+    EXPECT_FALSE(get_view().is_drained(get_view().nodes[assignee.name]));
   activate_epochs();
   apply_all_plans();
-  EXPECT_EQ(count_drained_homes(), 0);
-  for (const NodeEndpoint& home : drained_homes) EXPECT_TRUE(get_view().is_drained(get_view().nodes[home.name]));
+  EXPECT_EQ(count_drained_assignees(), 0);
+  for (const NodeEndpoint& assignee : drained_assignees)
+    EXPECT_TRUE(get_view().is_drained(get_view().nodes[assignee.name]));
 }
 
 TEST_F(PartitionPlannerTest, NamesLostMemberOfPartitionWithoutLeader) {

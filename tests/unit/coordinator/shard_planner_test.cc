@@ -67,7 +67,7 @@ TEST_F(ShardPlannerTest, PlacesNoShardInANearlyFullTable) {
   for (auto& [name, node] : get_view().nodes) {
     for (PartitionLoad& load : node.load.partitions) load.is_table_nearly_full = load.partition != PartitionId{8};
   }
-  get_view().nodes.at(get_view().partitions.at(PartitionId{8}).homes.front().name).averages.utilization = 0.9;
+  get_view().nodes.at(get_view().partitions.at(PartitionId{8}).assignees.front().name).averages.utilization = 0.9;
   LoadModel model(get_view(), 1);
   EXPECT_EQ(model.count_partitions_with_table_space(), 1U);
   for (const ShardDescriptor& shard : place_shards(20, model)) EXPECT_EQ(shard.partition, PartitionId{8});
@@ -84,7 +84,7 @@ TEST_F(ShardPlannerTest, SpreadsNewStoriesAndAvoidsBusySlowAndAbsentLeaders) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     LoadModel model(get_view(), seed);
     for (int index = 0; index < 5; ++index) {
-      ++story_counts[get_view().partitions.at(place_shards(1, model).front().partition).homes.front().name];
+      ++story_counts[get_view().partitions.at(place_shards(1, model).front().partition).assignees.front().name];
     }
   }
   for (int index = 0; index < 3; ++index) EXPECT_LT(story_counts[get_name(index)], 5) << index;

@@ -80,7 +80,7 @@ TEST_F(StoryCountQuotaTest, BurstNearTheQuotaSharesTransactions) {
   for (size_t index = 0; index < 2 * kStoryCount; ++index)
     send_request(index % kCoordinatorCount, CreateStoryRequest{make_path(index)});
   simulator_.run_for(10s);
-  const KeyListing listing = simulator_.get_metadata().list_keys("story_paths/").value();
+  const KeyListing listing = simulator_.get_metadata().list_keys("story_paths/");
   std::set<Revision> revisions;
   for (const KeyValue& entry : listing.entries) revisions.insert(entry.revision);
   EXPECT_EQ(listing.entries.size(), kStoryCount + 1);  // With the registry.

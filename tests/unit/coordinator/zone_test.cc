@@ -300,7 +300,7 @@ TEST_P(OccasionalClientTest, EventsBecomeFinalWithinASecondIfOnlyClientsAndEtcdR
 
 INSTANTIATE_TEST_SUITE_P(Zones, OccasionalClientTest, testing::Range(0, 3));
 
-TEST_F(ZoneTest, SpareReplacesAKeeperThatFailsWhileAZoneIsDown) {
+TEST_F(ZoneTest, StandbyReplacesAKeeperThatFailsWhileAZoneIsDown) {
   start_zones(3);
   start_load();
   destroy_zone("zone-0", 1000h);

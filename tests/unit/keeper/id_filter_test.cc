@@ -14,7 +14,7 @@ void add_keys(IdFilterSet& filters, int64_t start, int64_t end) {
 
 void expect_matches(IdFilterSet& filters, int64_t start, int64_t end) {
   for (int64_t time = start; time < end; ++time) {
-    const TimeHull times = filters.probe_key(make_key(time));
+    const BoundingInterval times = filters.probe_key(make_key(time));
     ASSERT_TRUE(times.start <= make_timestamp(time) && make_timestamp(time) < times.end) << time;
   }
 }

@@ -50,9 +50,9 @@ TEST_F(FairQueueTest, AFullQueueRefusesTheClientWithTheMostReads) {
 
 TEST_F(FairQueueTest, StartsNoAbandonedRead) {
   add_read("a1");
-  add_read("b1")->abandon_time = runtime_.get_monotonic_time();
+  add_read("b1")->cancel_time = runtime_.get_monotonic_time();
   queue_.remove_abandoned_reads();
-  add_read("c1")->abandon_time = runtime_.get_monotonic_time();
+  add_read("c1")->cancel_time = runtime_.get_monotonic_time();
   add_read("d1");
   finish_reads();
   EXPECT_THAT(started_reads_, ElementsAre("a1", "d1"));

@@ -597,7 +597,7 @@ TEST(MetadataRebuildTest, BackupWithoutARegisteredCoordinatorMayBeOutdated) {
        .mirror = MirrorObject{.values = {{make_token_key(token.description.id), serialize_versioned(token)}}}},
       nullptr);
   ASSERT_TRUE(output);
-  EXPECT_EQ(output->cluster.precautions.value_or(RecoveryPrecautions{}).revoked_token_count, 1);
+  EXPECT_EQ(output->cluster.adjustments.value_or(RecoveryAdjustments{}).revoked_token_count, 1);
   EXPECT_TRUE(output->values.contains(kUnknownTimeKey));
 }
 

@@ -15,9 +15,9 @@ class CatchUpPacingTest : public PartitionFixture {
   CatchUpPacingTest() { options_ = {.idle_interval = 10ms}; }
 
   Outcome measure_catch_up(const LinkFaults& leader_link) {
-    // Without a spare, nothing is copied before the follower returns.
+    // Without a standby, nothing is copied before the follower returns.
     PartitionRecord record = get_record();
-    record.spares.clear();
+    record.standbys.clear();
     write_record(record);
     get_keeper(0).set_padding_bytes_per_second(2'500'000);
     get_process(2).pause();

@@ -99,7 +99,7 @@ TEST_F(FailoverTest, HandsOverBeforeGracefulStop) {
   EXPECT_LT(measure_freeze(5s), kMaxPlannedFreeze);
 }
 
-TEST_F(FailoverTest, UsesSpareWhenOneHomeIsLeft) {
+TEST_F(FailoverTest, UsesStandbyWhenOneAssigneeIsLeft) {
   get_process(1).kill();
   get_process(2).pause();
   EXPECT_LT(measure_freeze(5s), 450ms);
@@ -163,20 +163,20 @@ TEST_F(FailoverTest, ReportsDataLossAfterOneDiskIsLostAndAnotherLogEndIsCorrupte
   EXPECT_EQ(get_keeper(2).get_log()->check_readable().error().code, ErrorCode::kDataLoss);
 }
 
-// The former home stays far ahead of the wiped ones, because no keeper has the snapshot from which they must start.
-TEST_F(FailoverTest, ReopensAlthoughAFormerHomeHasALogThatEndsBeforeTheTrimPoint) {
+// The former assignee stays far ahead of the wiped ones, because no keeper has the snapshot from which they must start.
+TEST_F(FailoverTest, ReopensAlthoughAFormerAssigneeHasALogThatEndsBeforeTheTrimPoint) {
   ASSERT_TRUE(simulator_.run_until([&] { return applied_log_.size() > 1000; }));
   simulator_.get_network().isolate_machine(get_name(2));
-  assign_homes({0, 1, 3});
+  assign_assignees({0, 1, 3});
   ASSERT_TRUE(wait_until_stable());
   simulator_.run_for(1s);
-  for (const size_t index : homes_) get_keeper(index).trim_log();
-  assign_homes({1, 0, 3});
+  for (const size_t index : assignees_) get_keeper(index).trim_log();
+  assign_assignees({1, 0, 3});
   ASSERT_TRUE(wait_until_stable());
   ASSERT_GT(get_record().trim_index, get_keeper(2).get_applied_index());
 
-  for (const size_t index : homes_) wipe_keeper(index);
-  for (const size_t index : homes_) start_keeper(index);
+  for (const size_t index : assignees_) wipe_keeper(index);
+  for (const size_t index : assignees_) start_keeper(index);
   simulator_.get_network().heal_all();
   simulator_.run_for(1s);
   PartitionRecord record = get_record();
@@ -188,7 +188,7 @@ TEST_F(FailoverTest, ReopensAlthoughAFormerHomeHasALogThatEndsBeforeTheTrimPoint
 TEST_F(FailoverTest, WipedKeeperStartsFromSnapshot) {
   simulator_.run_for(20s);
   const uint64_t untrimmed_bytes = get_keeper(1).get_service().get_wal_bytes();
-  for (const size_t index : homes_) get_keeper(index).trim_log();
+  for (const size_t index : assignees_) get_keeper(index).trim_log();
   wipe_keeper(0);
   start_keeper(0);
   simulator_.run_for(100ms);
@@ -215,7 +215,7 @@ TEST_F(FailoverTest, RecoversAfterTrimmingAtTheLastCommittedEntry) {
   EXPECT_TRUE(wait_until_stable());
 }
 
-TEST_F(FailoverTest, SpareThatWasReplacedBeforeCatchingUpDeletesItsReplica) {
+TEST_F(FailoverTest, StandbyThatWasReplacedBeforeCatchingUpDeletesItsReplica) {
   get_process(1).kill();
   get_process(2).pause();
   ASSERT_TRUE(simulator_.run_until([&] {
@@ -239,8 +239,8 @@ TEST_F(FailoverTest, SpareThatWasReplacedBeforeCatchingUpDeletesItsReplica) {
   EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(3).get_log() == nullptr; }));
 }
 
-TEST_F(FailoverTest, FormerHomeDeletesItsReplica) {
-  assign_homes({3, 1, 2});
+TEST_F(FailoverTest, FormerAssigneeDeletesItsReplica) {
+  assign_assignees({3, 1, 2});
   EXPECT_LT(measure_freeze(10s), kMaxPlannedFreeze);
   EXPECT_TRUE(wait_until_stable());
   EXPECT_EQ(get_keeper(0).get_log(), nullptr);

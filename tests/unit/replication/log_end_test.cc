@@ -18,12 +18,12 @@ class LogEndTest : public PartitionFixture, public testing::WithParamInterface<i
 
   // RecordingKeeper fails the test if an index gets another entry than before.
   bool restart_keepers() {
-    for (const size_t index : homes_) start_keeper(index);
+    for (const size_t index : assignees_) start_keeper(index);
     return measure_freeze(5s) < 5s;
   }
 
   bool reports_data_loss() {
-    return std::ranges::any_of(homes_, [&](size_t index) {
+    return std::ranges::any_of(assignees_, [&](size_t index) {
       const Result<void> readable = get_keeper(index).get_log()->check_readable();
       return !readable && readable.error().code == ErrorCode::kDataLoss;
     });
@@ -32,23 +32,23 @@ class LogEndTest : public PartitionFixture, public testing::WithParamInterface<i
 
 TEST_P(LogEndTest, ContinuesAfterOneLogIsDamagedInAPowerLoss) {
   run_until_next_commit();
-  for (const size_t index : homes_) get_machine(index).cut_power();
-  damage_log(GetParam() % homes_.size());
+  for (const size_t index : assignees_) get_machine(index).cut_power();
+  damage_log(GetParam() % assignees_.size());
   EXPECT_TRUE(restart_keepers());
 }
 
 TEST_P(LogEndTest, KeepsEveryEntryOrReportsDataLossAfterAllLogsAreDamaged) {
   run_until_next_commit();
-  for (const size_t index : homes_) get_machine(index).kill_processes();
-  for (const size_t index : homes_) damage_log(index);
+  for (const size_t index : assignees_) get_machine(index).kill_processes();
+  for (const size_t index : assignees_) damage_log(index);
   const bool is_committing = restart_keepers();
   EXPECT_NE(is_committing, reports_data_loss());
 }
 
 TEST_P(LogEndTest, KeepsEveryEntryOrReportsDataLossAfterAllLogsAndOneSlotAreDamagedInAPowerLoss) {
   run_until_next_commit();
-  for (const size_t index : homes_) get_machine(index).cut_power();
-  for (const size_t index : homes_) {
+  for (const size_t index : assignees_) get_machine(index).cut_power();
+  for (const size_t index : assignees_) {
     damage_log(index);
     get_machine(index).get_disk().find_file("/data/wal_progress")->flip_bit(GetParam() % 3 * 8 * 64 * kKiB);
   }
@@ -59,9 +59,9 @@ TEST_P(LogEndTest, KeepsEveryEntryOrReportsDataLossAfterAllLogsAndOneSlotAreDama
 TEST_P(LogEndTest, ReportsDataLossAfterAPowerLossIfOlderWritesAreMissing) {
   run_until_next_commit();
   std::vector<DiskImage> images;
-  for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
+  for (const size_t index : assignees_) images.push_back(get_machine(index).get_disk().take_snapshot());
   simulator_.run_for(100ms + options_.idle_interval * 2);
-  for (const size_t index : homes_) {
+  for (const size_t index : assignees_) {
     get_machine(index).cut_power();
     SimulatedDisk& disk = get_machine(index).get_disk();
     images[index].files["/data/wal_progress"] = disk.find_file("/data/wal_progress")->get_content();
@@ -73,7 +73,7 @@ TEST_P(LogEndTest, ReportsDataLossAfterAPowerLossIfOlderWritesAreMissing) {
 
 TEST_P(LogEndTest, ReportsDataLossIfTheEvidenceIsDamagedToo) {
   run_until_next_commit();
-  for (const size_t index : homes_) {
+  for (const size_t index : assignees_) {
     get_machine(index).kill_processes();
     damage_log(index);
     get_machine(index).get_disk().find_file("/data/wal_progress")->damage_end(GetParam(), GetParam() % 2 == 0);
@@ -100,17 +100,18 @@ INSTANTIATE_TEST_SUITE_P(Seeds, LogEndTest, testing::Range(1, 25));
 
 class LogRollbackTest : public PartitionFixture {
  protected:
-  // Runs for `duration`, and restarts all homes. The first `disk_count` of them lose what they wrote meanwhile.
+  // Runs for `duration`, and restarts all assignees. The first `disk_count` of them lose what they wrote meanwhile.
   void roll_back_disks(size_t disk_count, Duration duration, bool copies_files = false) {
     std::vector<DiskImage> images;
-    for (const size_t index : homes_) images.push_back(get_machine(index).get_disk().take_snapshot());
+    for (const size_t index : assignees_) images.push_back(get_machine(index).get_disk().take_snapshot());
     for (DiskImage& image : images) {
       if (copies_files) image.birth_times.clear();
     }
     simulator_.run_for(duration);
-    for (const size_t index : homes_) get_machine(index).cut_power();
-    if (disk_count == homes_.size()) applied_log_.clear();  // Otherwise each replaced entry is a failure of its own.
-    for (const size_t index : homes_) {
+    for (const size_t index : assignees_) get_machine(index).cut_power();
+    if (disk_count == assignees_.size())
+      applied_log_.clear();  // Otherwise each replaced entry is a failure of its own.
+    for (const size_t index : assignees_) {
       if (index < disk_count) get_machine(index).get_disk().restore_snapshot(images[index]);
       start_keeper(index);
     }
@@ -120,8 +121,8 @@ class LogRollbackTest : public PartitionFixture {
 
 TEST_F(LogRollbackTest, RollbackOfAllDisksBeyondTheCommitMarkIsDataLoss) {
   roll_back_disks(3, 11s);
-  EXPECT_TRUE(std::ranges::none_of(homes_, [&](size_t index) { return get_keeper(index).is_leading(); }));
-  EXPECT_TRUE(std::ranges::any_of(homes_, [&](size_t index) {
+  EXPECT_TRUE(std::ranges::none_of(assignees_, [&](size_t index) { return get_keeper(index).is_leading(); }));
+  EXPECT_TRUE(std::ranges::any_of(assignees_, [&](size_t index) {
     const Result<void> readable = get_keeper(index).get_log()->check_readable();
     return !readable && readable.error().code == ErrorCode::kDataLoss;
   }));
@@ -134,8 +135,8 @@ TEST_F(LogRollbackTest, OneCurrentDiskSatisfiesTheCommitMark) {
 
 TEST_F(LogRollbackTest, RollbackOfAllDisksToFileCopiesIsDataLoss) {
   roll_back_disks(3, 1s, /*copies_files=*/true);
-  EXPECT_TRUE(std::ranges::none_of(homes_, [&](size_t index) { return get_keeper(index).is_leading(); }));
-  EXPECT_TRUE(std::ranges::any_of(homes_, [&](size_t index) {
+  EXPECT_TRUE(std::ranges::none_of(assignees_, [&](size_t index) { return get_keeper(index).is_leading(); }));
+  EXPECT_TRUE(std::ranges::any_of(assignees_, [&](size_t index) {
     const Result<void> readable = get_keeper(index).get_log()->check_readable();
     return !readable && readable.error().code == ErrorCode::kDataLoss;
   }));
@@ -150,12 +151,12 @@ TEST_F(LogRollbackTest, RollbackOfOneDiskToAFileCopyLosesNothing) {
 // error.
 TEST_F(LogRollbackTest, RollbackOfAllBlockDevicesWithinTheCommitMarkCountsAsAPowerLoss) {
   roll_back_disks(3, 1s);
-  for (const size_t index : homes_) EXPECT_TRUE(get_keeper(index).get_log()->check_readable());
+  for (const size_t index : assignees_) EXPECT_TRUE(get_keeper(index).get_log()->check_readable());
   EXPECT_TRUE(wait_until_stable());
 }
 
 TEST_F(LogRollbackTest, FileCopiesWithoutBirthTimesCountAsAPowerLoss) {
-  for (const size_t index : homes_) get_machine(index).get_disk().get_faults().lacks_birth_times = true;
+  for (const size_t index : assignees_) get_machine(index).get_disk().get_faults().lacks_birth_times = true;
   roll_back_disks(3, 1s, /*copies_files=*/true);
   EXPECT_TRUE(wait_until_stable());
 }

@@ -9,7 +9,7 @@
 
 namespace storylog {
 
-// One partition on four simulated keepers. Keepers 0 to 2 are its first homes, and keeper 3 is a spare.
+// One partition on four simulated keepers. Keepers 0 to 2 are its first assignees, and keeper 3 is a standby.
 class PartitionFixture : public testing::Test {
  protected:
   static constexpr size_t kKeeperCount = 4;
@@ -18,7 +18,7 @@ class PartitionFixture : public testing::Test {
   explicit PartitionFixture(uint64_t seed = 1) : simulator_(seed) {}
 
   void SetUp() override {
-    assign_homes({0, 1, 2});
+    assign_assignees({0, 1, 2});
     for (size_t index = 0; index < kKeeperCount; ++index) start_keeper(index);
     ASSERT_TRUE(wait_until_stable());
   }
@@ -55,15 +55,15 @@ class PartitionFixture : public testing::Test {
     ++nodes_.at(index).disk.value;
   }
 
-  // Does what the balancer does. The other keepers become spares.
-  void assign_homes(const std::vector<size_t>& homes) {
-    homes_ = homes;
+  // Does what the balancer does. The other keepers become standbys.
+  void assign_assignees(const std::vector<size_t>& assignees) {
+    assignees_ = assignees;
     PartitionRecord record = get_record();
-    record.homes.clear();
-    record.spares.clear();
-    for (const size_t index : homes) record.homes.push_back(get_endpoint(index));
+    record.assignees.clear();
+    record.standbys.clear();
+    for (const size_t index : assignees) record.assignees.push_back(get_endpoint(index));
     for (size_t index = 0; index < kKeeperCount; ++index) {
-      if (!is_home(record, get_name(index))) record.spares.push_back(get_endpoint(index));
+      if (!is_assignee(record, get_name(index))) record.standbys.push_back(get_endpoint(index));
     }
     write_record(record);
   }
@@ -72,20 +72,20 @@ class PartitionFixture : public testing::Test {
     Transaction transaction{.writes = {{make_partition_key(kPartition), serialize_versioned(record)}}};
     for (size_t index = 0; index < kKeeperCount; ++index) {
       transaction.writes.push_back({make_assignment_key(get_name(index), kPartition)});
-      if (is_home(record, get_name(index))) transaction.writes.back().value = serialize_versioned(record);
+      if (is_assignee(record, get_name(index))) transaction.writes.back().value = serialize_versioned(record);
     }
     ASSERT_TRUE(simulator_.get_metadata().commit_transaction(transaction));
   }
 
-  // Waits until the preferred leader leads all homes, and all of them apply a new entry.
+  // Waits until the preferred leader leads all assignees, and all of them apply a new entry.
   bool wait_until_stable() {
     const LogIndex target_index = applied_log_.size() + 1;
     const auto is_current = [&](size_t index) {
       return get_keeper(index).get_applied_index() >= target_index && get_keeper(index).get_log()->check_readable();
     };
     return simulator_.run_until([&] {
-      return get_keeper(homes_.front()).is_leading() && std::ranges::all_of(homes_, is_current) &&
-             has_home_members(get_record());
+      return get_keeper(assignees_.front()).is_leading() && std::ranges::all_of(assignees_, is_current) &&
+             has_assignee_members(get_record());
     });
   }
 
@@ -114,7 +114,7 @@ class PartitionFixture : public testing::Test {
   Simulator simulator_;
   ReplicationOptions options_{.leader_return_delay = 1s, .cache_bytes = 64 * kKiB, .wal_file_bytes = 8 * kKiB};
   std::array<Node, kKeeperCount> nodes_;
-  std::vector<size_t> homes_;
+  std::vector<size_t> assignees_;
 };
 
 }  // namespace storylog

@@ -24,7 +24,7 @@ class RandomFaultsTest : public PartitionFixture, public testing::WithParamInter
           network.stall_connections(get_name(index), random_.draw_duration({1ms, 3s}), 0.5);
         },
         [&] {
-          assign_homes({(index + 1) % kKeeperCount, (index + 2) % kKeeperCount, (index + 3) % kKeeperCount});
+          assign_assignees({(index + 1) % kKeeperCount, (index + 2) % kKeeperCount, (index + 3) % kKeeperCount});
         },
         [&] {
           if (trims_logs_) get_keeper(index).trim_log();

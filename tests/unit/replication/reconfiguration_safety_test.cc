@@ -78,10 +78,10 @@ TEST_F(ReconfigurationSafetyTest, NewEpochCommitsNothingBeforeActivation) {
 
 TEST_F(ReconfigurationSafetyTest, KeeperThatIsDrainedAfterTheClaimJoinsNoEpoch) {
   const Epoch old_epoch = get_record().last_claimed_epoch;
-  assign_homes({0, 1, 3});
+  assign_assignees({0, 1, 3});
   ASSERT_TRUE(simulator_.run_until([&] { return get_record().last_claimed_epoch > old_epoch; }));
   PartitionRecord record = get_record();
-  record.homes.pop_back();
+  record.assignees.pop_back();
   write_record(record);
   ASSERT_TRUE(simulator_.run_until([&] { return get_active_epoch(get_record()).number > old_epoch; }));
   EXPECT_EQ(find_member(get_active_epoch(get_record()), get_name(3)), nullptr);

@@ -5,9 +5,9 @@
 #include <map>
 #include <set>
 
+#include "core/compressed_blocks.h"
 #include "core/hash.h"
 #include "replication/replication_service.h"
-#include "core/compressed_blocks.h"
 
 namespace storylog {
 

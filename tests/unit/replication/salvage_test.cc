@@ -3,18 +3,18 @@
 namespace storylog {
 namespace {
 
-// The parameter is the number of entries that only the spare has.
+// The parameter is the number of entries that only the standby has.
 class SalvageTest : public PartitionFixture, public testing::WithParamInterface<LogIndex> {};
 
-TEST_P(SalvageTest, KeepsTheEntriesOfASpareThatNoEpochNames) {
+TEST_P(SalvageTest, KeepsTheEntriesOfAStandbyThatNoEpochNames) {
   const LogIndex last_index = GetParam();
   ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(2).get_applied_index() > last_index + 5; }, 10min));
   wipe_keeper(0);
   wipe_keeper(1);
   get_machine(2).kill_processes();
 
-  // Keeper 2 is left in the state of a spare that has copied the log for an epoch that was never activated.
-  assign_homes({0, 1});
+  // Keeper 2 is left in the state of a standby that has copied the log for an epoch that was never activated.
+  assign_assignees({0, 1});
   PartitionRecord record = get_record();
   for (EpochRecord& epoch : record.epochs)
     std::erase_if(epoch.members, [](const EpochMember& member) { return member.node.name == get_name(2); });
@@ -46,14 +46,14 @@ TEST_F(SalvagedReadTest, ReplicaIsUnreadableUntilItAppliesTheLossEntry) {
   PartitionRecord record = get_record();
   record.accepted_loss_epoch = get_active_epoch(record).number;
   write_record(record);
-  for (const size_t index : homes_) start_keeper(index);
+  for (const size_t index : assignees_) start_keeper(index);
   ASSERT_TRUE(simulator_.run_until([&] { return get_record().unrepaired_epoch != Epoch(); }, 30s));
 
   const LogIndex loss_index = get_active_epoch(get_record()).base_index + 1;
   simulator_.run_for(5s);
   ASSERT_TRUE(wait_until_stable());
   ASSERT_EQ(applied_log_.at(loss_index).content.payload.view(), "loss");
-  for (const size_t index : homes_) EXPECT_FALSE(get_keeper(index).was_readable_at(loss_index - 1)) << index;
+  for (const size_t index : assignees_) EXPECT_FALSE(get_keeper(index).was_readable_at(loss_index - 1)) << index;
 }
 
 }  // namespace

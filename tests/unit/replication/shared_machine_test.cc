@@ -16,7 +16,7 @@ class SharedMachineTest : public PartitionFixture {
   }
 };
 
-TEST_F(SharedMachineTest, SpareOnTheLeadersMachineCommitsNothing) {
+TEST_F(SharedMachineTest, StandbyOnTheLeadersMachineCommitsNothing) {
   get_process(1).kill();
   ASSERT_TRUE(wait_for_members({0, 2}));
   get_process(2).kill();
@@ -26,20 +26,20 @@ TEST_F(SharedMachineTest, SpareOnTheLeadersMachineCommitsNothing) {
   EXPECT_TRUE(wait_for_members({0, 1}));
 }
 
-TEST_F(SharedMachineTest, OnlyOneOfTwoHomesOnAMachineIsAMember) {
-  assign_homes({0, 3, 1});
+TEST_F(SharedMachineTest, OnlyOneOfTwoAssigneesOnAMachineIsAMember) {
+  assign_assignees({0, 3, 1});
   ASSERT_TRUE(wait_for_members({0, 1}));
   const Epoch epoch = get_record().last_claimed_epoch;
   EXPECT_LT(measure_freeze(10s), 70ms);
   EXPECT_EQ(get_record().last_claimed_epoch, epoch);
 }
 
-TEST_F(SharedMachineTest, FormerHomeHandsOverToTheOnlyLiveHomeOnItsOwnMachine) {
-  assign_homes({0, 1});
+TEST_F(SharedMachineTest, FormerAssigneeHandsOverToTheOnlyLiveAssigneeOnItsOwnMachine) {
+  assign_assignees({0, 1});
   ASSERT_TRUE(wait_until_stable());
   get_process(1).kill();
   ASSERT_TRUE(wait_for_members({0, 2}));
-  assign_homes({3, 1});
+  assign_assignees({3, 1});
   EXPECT_TRUE(wait_for_members({3, 2}));
 }
 

@@ -31,7 +31,7 @@ TEST_P(UnreachableLeaderTest, IsReplacedOnceAndReturnsWhenItsPortIsOpen) {
   expect_no_new_epoch();
 }
 
-TEST_P(UnreachableLeaderTest, IsReplacedByItsOnlyFollowerAndASpare) {
+TEST_P(UnreachableLeaderTest, IsReplacedByItsOnlyFollowerAndAStandby) {
   get_machine(2).cut_power();
   simulator_.run_for(5s);
   expect_replacement_of_blocked_leader();
@@ -91,7 +91,7 @@ TEST_P(UnreachableLeaderTest, RareLossDoesNotMoveTheLeadership) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, UnreachableLeaderTest, testing::Range(1, 9));
 
-// Keeper 1 accepts no packets, and there is no spare.
+// Keeper 1 accepts no packets, and there is no standby.
 class BlockedFollowerTest : public UnreachableLeaderTest {
  protected:
   void expect_no_takeover(Duration pause_delay, size_t paused_index, Duration pause_duration) {
@@ -122,29 +122,29 @@ INSTANTIATE_TEST_SUITE_P(Seeds, BlockedFollowerTest, testing::Range(1, 9));
 
 class UnreachableOwnAddressTest : public PartitionFixture {
  protected:
-  void SetUp() override { assign_homes({0, 1, 2}); }
+  void SetUp() override { assign_assignees({0, 1, 2}); }
 };
 
 // Behind a NAT without hairpinning, no keeper answers its own probe, so one such keeper must start the epoch.
 TEST_F(UnreachableOwnAddressTest, KeeperStartsTheFirstEpochIfNoPeerDoes) {
   simulator_.get_network().block_incoming_connections(get_name(0));
   for (const size_t index : {1, 2}) simulator_.get_network().cut_link(get_name(index), SimulatedMetadata::kMachineName);
-  for (const size_t index : homes_) start_keeper(index);
+  for (const size_t index : assignees_) start_keeper(index);
   EXPECT_TRUE(simulator_.run_until([&] { return get_keeper(0).is_leading(); }, 3s));
 }
 
 // See journal/bugs/no-failover-behind-nat.md.
 TEST_F(UnreachableOwnAddressTest, ADeadLeaderIsReplaced) {
-  for (const size_t index : homes_) {
+  for (const size_t index : assignees_) {
     simulator_.get_network().block_self_connections(get_name(index));
     start_keeper(index);
   }
   const auto is_leading = [&](size_t index) { return get_keeper(index).is_leading(); };
   simulator_.run_for(10s);
-  ASSERT_EQ(std::ranges::count_if(homes_, is_leading), 1);
-  ASSERT_TRUE(has_home_members(get_record()));
+  ASSERT_EQ(std::ranges::count_if(assignees_, is_leading), 1);
+  ASSERT_TRUE(has_assignee_members(get_record()));
 
-  const size_t leader_index = *std::ranges::find_if(homes_, is_leading);
+  const size_t leader_index = *std::ranges::find_if(assignees_, is_leading);
   get_machine(leader_index).cut_power();
   const auto has_successor = [&] { return is_leading((leader_index + 1) % 3) || is_leading((leader_index + 2) % 3); };
   EXPECT_TRUE(simulator_.run_until(has_successor, 500ms));

@@ -7,6 +7,7 @@
 #include "client/read/read_position.h"
 #include "client/spool/spool_format.h"
 #include "clock/saved_time.h"
+#include "core/compressed_blocks.h"
 #include "core/zstd_frame.h"
 #include "keeper/append/dictionary_builder.h"
 #include "keeper/state/entry_format.h"
@@ -28,7 +29,6 @@
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "storage/wal/wal_progress.h"
-#include "core/compressed_blocks.h"
 
 namespace storylog {
 namespace {
@@ -100,8 +100,8 @@ TEST(StoredFormats, DecodesTopologyRecords) {
   check_record(
       "partition",
       PartitionRecord{.id = {1},
-                      .homes = {member.node},
-                      .spares = {{"b", "b:1"}},
+                      .assignees = {member.node},
+                      .standbys = {{"b", "b:1"}},
                       .lost_nodes = {"c"},
                       .last_claimed_epoch = {3},
                       .epochs = {{.number = {2}, .base_index = 10, .checkpoint_index = 12, .members = {member}}},

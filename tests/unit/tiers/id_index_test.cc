@@ -94,7 +94,7 @@ class AbandonedIdTest : public IdIndexTest {
     for (Host* merger : list_mergers()) ASSERT_FALSE(read_lost_id(*merger, false));
   }
 
-  void abandon_segment() {
+  void mark_segment_lost() {
     ASSERT_TRUE(call_merger(*list_mergers().back(), AbandonLostSegmentsRequest{layout_.story.id}));
   }
 
@@ -117,7 +117,7 @@ class AbandonedIdTest : public IdIndexTest {
 };
 
 TEST_F(AbandonedIdTest, ReadByIdIsDataLossAtEveryMerger) {
-  abandon_segment();
+  mark_segment_lost();
   for (Host* merger : list_mergers()) {
     const Result<ReadTierReply> reply = read_lost_id(*merger, false);
     ASSERT_FALSE(reply) << merger->get_name();
@@ -126,7 +126,7 @@ TEST_F(AbandonedIdTest, ReadByIdIsDataLossAtEveryMerger) {
 }
 
 TEST_F(AbandonedIdTest, ReadByIdListsTheLostRangeAtEveryMerger) {
-  abandon_segment();
+  mark_segment_lost();
   for (Host* merger : list_mergers()) {
     const Result<ReadTierReply> reply = read_lost_id(*merger, true);
     ASSERT_TRUE(reply) << reply.error().message;
@@ -139,7 +139,7 @@ TEST_F(AbandonedIdTest, RetriedReadByIdListsTheLostRangeWithoutEtcd) {
     if (merger != list_mergers().back())
       simulator_.get_network().cut_link(merger->get_name(), SimulatedMetadata::kMachineName);
   }
-  abandon_segment();
+  mark_segment_lost();
   for (Host* merger : list_mergers()) {
     Result<ReadTierReply> reply = read_lost_id(*merger, true);
     const Timestamp deadline = simulator_.get_time() + 30s;

@@ -252,7 +252,7 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
   // A late reply must not use up the time that the range has to close.
   if (specification_.wait)
     plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
-  if (is_unanswered(reply)) return abandon_refresh();
+  if (is_unanswered(reply)) return cancel_refresh();
   --refresh_count_;
   // A read of an empty range may send no other request that checks the token.
   if (!reply &&
@@ -270,7 +270,7 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
   finish_if_resolved();
 }
 
-void ReadPlanner::abandon_refresh() {
+void ReadPlanner::cancel_refresh() {
   for (const StoryLayout& registry : plan_.registries) {
     if (may_lack_unknown_range(registry, specification_, plan_.parameters.start.timestamp,
                                session_.estimate_cluster_time())) {

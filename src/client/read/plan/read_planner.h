@@ -48,7 +48,7 @@ class ReadPlanner {
   StoryLayout& get_layout(size_t index);
   void refresh_layouts();
   void handle_refresh(size_t index, const Result<GetStoryReply>& reply);
-  void abandon_refresh();
+  void cancel_refresh();
   void resolve_now();
   void finish_if_resolved();
   Result<void> set_range(Timestamp now);

@@ -57,7 +57,7 @@ bool VerdictTracker::Source::freeze_progress() {
   return !was_frozen;
 }
 
-void VerdictTracker::Source::abandon_remainder() {
+void VerdictTracker::Source::mark_remainder_unreadable() {
   is_abandoned_ = true;
   freeze_progress();
 }

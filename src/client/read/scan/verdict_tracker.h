@@ -65,7 +65,7 @@ class VerdictTracker {
     // The fetch position may have passed events that are not stored yet. Returns false if it was frozen before.
     bool freeze_progress();
     // The remainder of the source cannot be read, so the read ends as incomplete.
-    void abandon_remainder();
+    void mark_remainder_unreadable();
     // The source has no event below `floor`, even if it has not replied yet.
     void set_floor(Timestamp floor);
     void extend_range(Timestamp end);

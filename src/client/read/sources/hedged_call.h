@@ -51,7 +51,7 @@ class HedgedCall : public RetriedCall {
     if (member_offset_ != 1 && member_offset_ != 2) set_member_offset(1 + session_.get_runtime().generate_random() % 2);
   }
 
-  // Returns the members, starting at a random one so that readers spread over them, then the other home keepers.
+  // Returns the members, starting at a random one so that readers spread over them, then the other assignee keepers.
   std::vector<NodeEndpoint> list_replicas(PartitionId partition) {
     const PartitionRoute* route = session_.find_route(partition);
     if (route == nullptr) {

@@ -303,7 +303,7 @@ void ShardSource::handle_call_delay() {
   if (is_reported_unknown_) story_.refresh_layout();
 }
 
-bool ShardSource::can_abandon_remainder() const {
+bool ShardSource::can_skip_remainder() const {
   // The earlier pages may have omitted events because the remainder has later ones.
   const SelectionMode mode = story_.selection.mode;
   if (mode == SelectionMode::kLast || mode == SelectionMode::kLatest) return false;
@@ -320,10 +320,10 @@ void ShardSource::handle_call_failure(const Error& error) {
       session.get_time_until(session.get_read_state().last_page_times[shard_.partition] +
                              context_.get_parameters().timeout) > 0ns)
     return;
-  if (can_abandon_remainder() && error.code == ErrorCode::kUnavailable) {
+  if (can_skip_remainder() && error.code == ErrorCode::kUnavailable) {
     STORYLOG_COVER("read.open_range_unreachable");
     phase_ = Phase::kAbandoned;
-    buffer_.abandon_remainder();
+    buffer_.mark_remainder_unreadable();
     return estimate_closing_time(0ns, true);
   }
   context_.fail_read(make_error(error.code, "cannot read story {} from partition={}: {}", story_.layout.story.path,

@@ -83,7 +83,7 @@ class ShardSource final : public PageSource, private SubscriptionTable::Subscrib
   Result<void> buffer_page(const ReadShardReply& reply, SharedBytes records);
   void accept_page(const ReadShardReply& reply);
   bool is_behind_barrier(const ReadShardReply& reply) const;
-  bool can_abandon_remainder() const;
+  bool can_skip_remainder() const;
   bool is_overdue(const ReadShardReply& reply) const;
   void estimate_closing_time(Duration close_delay, bool is_leader_overdue);
 
