@@ -491,24 +491,34 @@ TEST_F(ShrinkingDiskTest, CatchUpStopsAtTheReserve) {
   EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes + 2 * kMiB; }, 5s));
 }
 
-// One peer is down and the other cannot reach etcd, so only this keeper can claim an epoch.
-struct ClaimantCatchUpTest : OversizedCatchUpTest {
-  void SetUp() override {
-    isolate_keeper_and_limit_disk();
-    simulator_.run_for(300ms);
-    simulator_.get_network().reconnect_machine("keeper-0");
-    for (const char* name : {"keeper-1", "keeper-2"})
-      simulator_.get_network().cut_link(name, SimulatedMetadata::kMachineName);
-    simulator_.run_for(1s);
-    simulator_.get_network().isolate_machine("keeper-1");
-  }
-};
+// A follower misses a burst that exceeds its disk. The leader then fails, and only that follower can reach etcd.
+TEST_F(SmallDiskWithoutStandbyTest, ClaimantKeepsPartOfItsReserve) {
+  constexpr uint64_t kReserveBytes = 8 * kMiB;
+  session_.call_coordinator(CreateStoryRequest{"holder/window", {.acceptance_window = 10min}}, 1s, [](const auto&) {});
+  simulator_.run_for(1s);
+  const std::vector<std::string> members = list_holder_assignees("holder");
+  const std::string& claimant = members[1];
+  SimulatedNetwork& network = simulator_.get_network();
+  StoryWriter writer(session_, "holder/window", {});
+  get_disk_faults(claimant) = {.capacity_bytes = 2 * kReserveBytes};
+  simulator_.run_for(300ms);
+  for (const size_t index : {0, 2}) network.cut_link(members[index], SimulatedMetadata::kMachineName);
+  network.isolate_machine(claimant);
+  std::string payload(256 * kKiB, 0);
+  std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
+  size_t pending_count = 0;
+  for (; pending_count < 80; ++pending_count)
+    writer.append_event({.payload = payload}, [&](const AppendResult&) { --pending_count; });
+  ASSERT_TRUE(simulator_.run_until([&] { return pending_count == 0; }));
+  network.isolate_machine(members[0]);
+  network.reconnect_machine(claimant);
 
-TEST_F(ClaimantCatchUpTest, KeepsPartOfItsReserve) {
-  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes; }, 15s));
-  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > 2 * kReserveBytes - kMiB; }, 15s));
+  const auto get_used_bytes = [&] { return cluster_.get_host(claimant).machine.get_disk().get_used_bytes(); };
+  // Only a claimant takes more than half of the reserve.
+  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes * 3 / 2 + kMiB / 2; }, 15s));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > 2 * kReserveBytes - kMiB / 2; }, 10s));
   EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("cannot sync its WAL"))));
-  simulator_.get_network().heal_all();
+  network.heal_all();
   simulator_.run_for(10s);
   expect_appends_within(1s, 5s);
 }

@@ -29,7 +29,16 @@ void LogSalvage::handle_entries(const Result<std::vector<LogEntry>>& entries) {
   if (!entries) return finish_copy(entries.error());
   if (state_.store.get_first_needed_index() != first_source_index_)
     return finish_copy(Error{ErrorCode::kUnavailable, "the log was trimmed while it was copied"});
-  for (const LogEntry& entry : *entries) copy_entry(entry);
+  // As in a candidate's catch-up, the keeper's other partitions need a part of the reserve.
+  const DiskReserve& reserve = state_.context.disk_reserve;
+  if (reserve.used_bytes > 0 && used_reserve_bytes_ / 3 > reserve.free_bytes) {
+    return finish_copy(make_error(ErrorCode::kUnavailable, "the disk has no room for a copy of the log: {} bytes are free",
+                                  reserve.free_bytes));
+  }
+  for (const LogEntry& entry : *entries) {
+    if (reserve.used_bytes > 0) used_reserve_bytes_ += entry.content.get_stored_bytes().size();
+    copy_entry(entry);
+  }
   if (!entries->empty()) {
     state_.schedule_update();
     return state_.context.wal.wait_for_sync(scope_.bind([this] { read_next_entries(); }));

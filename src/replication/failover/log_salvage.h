@@ -40,6 +40,7 @@ class LogSalvage {
   LogIndex next_index_;
   Timestamp last_clock_;
   Result<bool> is_finished_ = false;
+  uint64_t used_reserve_bytes_ = 0;
   CallbackScope scope_;
 };
 
