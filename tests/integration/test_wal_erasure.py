@@ -27,3 +27,18 @@ def test_idle_keepers_erase_a_deleted_story(start_cluster):
     cluster.stop_nodes()
     cluster.start_nodes()
     assert len(cluster.replay_events("lab/kept")) == 1
+
+
+def test_open_event_retains_no_merged_events(start_cluster):
+    cluster = start_cluster(settings={"keeper.snapshot_interval": "300ms", "tiers.merge_after": "2s"})
+    cluster.run_client_command("story", "create", "lab/open", "--acceptance-window", "1h")
+    cluster.append_events("lab/open", [{"payload": "open"}])
+    payload = secrets.token_urlsafe(24)
+    cluster.append_events("other/merged", [{"payload": payload}])
+    assert len(list_keepers_with(cluster, payload)) >= 2
+    wait_until(lambda: not list_keepers_with(cluster, payload))
+
+    cluster.stop_nodes()
+    cluster.start_nodes()
+    assert cluster.append_events("lab/open", [{"payload": "later"}])
+    assert len(cluster.replay_events("other/merged")) == 1

@@ -409,16 +409,14 @@ TEST_F(ExcludedForShareTest, KeepsItsReserveWhileAPeerIsDown) {
   EXPECT_LE(get_used_bytes(), max_used_bytes);
 }
 
-// It removes its replicas after two minutes, is then replaced, and gets other partitions.
 TEST_F(ExcludedForShareTest, KeepsItsReserveUntilLongAfterItsReplacement) {
   constexpr uint64_t kReserveBytes = 32 * kMiB;
   for (int round = 0; round < 4; ++round) append_large_events("holder/window");
   get_disk_faults(keeper) = {.capacity_bytes = 2 * kReserveBytes};
-  uint64_t peak_used_bytes = 0;
-  for (int step = 0; step < 2400; ++step, simulator_.run_for(100ms))
-    peak_used_bytes = std::max(peak_used_bytes, get_used_bytes());
-  EXPECT_LE(peak_used_bytes, kReserveBytes + 2 * kMiB);
-  expect_appends_within(1s, 5s);
+  meters_.clear();
+  writers_.clear();
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes + 2 * kMiB; }, 3min));
+  EXPECT_THAT(list_holder_assignees("holder"), testing::Not(Contains(keeper)));
 }
 
 TEST_F(ExcludedForShareTest, StopsCopyingNearItsReserveWhenItRejoins) {

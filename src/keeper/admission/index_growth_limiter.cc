@@ -14,8 +14,7 @@ namespace {
 constexpr Duration kNoticeLifetime = 300ms;
 constexpr Duration kInterval = 200ms;
 constexpr uint64_t kBytesPerEvent = sizeof(IndexEntry) + IdTable::kBytesPerEntry;
-// A member that so little exhausts is too small for its partitions, and leaves them.
-constexpr uint64_t kMinAllowedBytes = 32 * kKiB;
+constexpr uint64_t kMinAllowedBytes = 4 * kBytesPerEvent;
 
 }  // namespace
 
@@ -47,7 +46,7 @@ size_t IndexGrowthLimiter::admit_events(std::string_view story_path, size_t even
       added_bytes += entry->second;
   }
   const uint64_t reserved_bytes = std::min(free_bytes, member.reserved_bytes);
-  const uint64_t allowed_bytes = std::max((free_bytes - reserved_bytes) / 4 + reserved_bytes / 32, kMinAllowedBytes);
+  const uint64_t allowed_bytes = std::max((free_bytes - reserved_bytes) / 4 + reserved_bytes / 64, kMinAllowedBytes);
   const size_t admitted_count = std::min(event_count, compute_free_amount(allowed_bytes, added_bytes) / kBytesPerEvent);
   if (admitted_count < event_count) STORYLOG_COVER("keeper.index_growth_limited");
   intervals_[0].chronicle_bytes[std::string(chronicle)] += admitted_count * kBytesPerEvent;

@@ -47,12 +47,12 @@ void add_retained_log(uint64_t wal_bytes, std::span<const PartitionState* const>
 }
 
 // Three chronicles at their shares leave only 1/27 of a resource. The last sixteenth of the index is therefore reserved
-// for small holders: each may hold a sixteenth of what is free.
+// for small holders: each may hold 1/32 of what is free.
 bool exceeds_index_reserve_share(const ResourceUsage& usage, uint64_t held_bytes) {
-  constexpr uint64_t kMinShareBytes = 64 * kKiB;
+  constexpr uint64_t kMinShareBytes = kKiB;
   return usage.resource == Resource::kIndexMemory &&
          usage.free_bytes < compute_index_reserve(usage.used_bytes + usage.free_bytes) &&
-         held_bytes > std::max(usage.free_bytes / 16, kMinShareBytes);
+         held_bytes > std::max(usage.free_bytes / 32, kMinShareBytes);
 }
 
 }  // namespace
