@@ -24,6 +24,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [http-proxies](http-proxies.md): Readiness, graceful stops and heartbeats behind a load balancer
 - [corrupted-log-end](corrupted-log-end.md): Telling corruption from a torn write
 - [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
+- [log-compaction](log-compaction.md): Why each replica compacts its log, and long windows get no partitions of their own
 - [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs
 - [degraded-nodes](degraded-nodes.md): Routing around full and slow nodes
 - [etcd-defects](etcd-defects.md): Tolerating etcd's skipped watch events and stale reads

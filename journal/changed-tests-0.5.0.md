@@ -179,3 +179,6 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.
+
+**`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
+Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Not reviewed.

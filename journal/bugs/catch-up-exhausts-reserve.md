@@ -25,8 +25,6 @@
 
 **Test.** `ExcludedForShareTest.StopsCopyingNearItsReserveWhenItRejoins`.
 
-**Untried.** The keeper [still rejoins](excluded-keeper-copies-logs.md).
-
 ## A keeper that could not leave used up its whole reserve
 
 **Found by** an independent tester of this fix. 0.3.0 has it too.
@@ -51,3 +49,14 @@ The limit does not apply to the keeper that has claimed the partition's last epo
 
 **Tests.** `RequiredCatchUpTest`. It replaces an expected failure that shrank the disk from 1 TiB to 16 MiB at the instant of the rejoin. In 5 of 30 schedules, the catch-up
 filled that disk before the keeper's next sample. The keeper now takes a sample first, and the test also requires reads to succeed.
+
+## The rate limit is replaced
+
+**Causes.** Both limits relied on a sample of up to 200 ms ago, so a disk that shrank at the start of a catch-up still filled. A claimant, a keeper after an accepted loss, and a salvage had no limit.
+
+**Fix.** A catch-up reads the free space itself, once per 256 KiB or per fetch. It stops at the reserve, so it takes at most one fetch of it, and continues only if the keeper has not left after 500 ms.
+That makes the limit on its rate unnecessary. The three exempt cases leave a third of what they take. Their partition then waits for space or for another candidate, as it did with a full disk, but the keeper's other partitions commit.
+
+**Cost.** One `statfs` on a worker thread per fetch.
+
+**Tests.** `ShrinkingDiskTest.CatchUpStopsAtTheReserve` and `SmallDiskWithoutStandbyTest.ClaimantKeepsPartOfItsReserve`. **Untried:** a full disk after an accepted loss, which shares the claimant's rule, and in a salvage.

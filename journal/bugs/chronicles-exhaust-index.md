@@ -16,8 +16,28 @@ down. A split story counts once per keeper, and retentions play no part. Registr
 
 **Test.** `SmallIndexTest.AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShares`.
 
-**Still open.** Shares are checked every 100 ms, so each chronicle overshoots by a burst. With `keeper.memory_bytes=128MiB` and bursts of
-10,000 events, the eighth chronicle exhausted the index. `KnownIssueBurstsOfManyChroniclesExhaustTheReserve` shows it. The leader would
-have to check every member's share at each append.
+## Bursts exhausted the reserve
+
+**Causes.** Shares are checked every 100 ms, so each chronicle overshot by a burst. With `keeper.memory_bytes=128MiB` and bursts of
+10,000 events, the eighth chronicle exhausted the index. And any chronicle could take 64 KiB, however little was free.
+
+**Fix.** Above half of its index, each member tells its leaders how much is free. `IndexGrowthLimiter` lets a chronicle add a quarter of what is free above the reserve, plus 1/64 of the rest,
+per 200-400 ms, and defers the remainder of a request. A share of the reserve is now 1/32 of what is free, with a minimum of 1 KiB.
+
+| Index of 16 MiB, bursts of 10,000 events | Chronicles that are refused before a quiet one is |
+|---|---|
+| Before | At most 12 |
+| The limit on growth, with minima of 32 and 64 KiB | 14 |
+| Both changes | 136 |
+
+The first guess, that the overshoot was the whole cause, passed the old test of 12 chronicles. Only counting further showed the second cause.
+
+**Cost.** One notice per follower and 100 ms above half of the index. In the last sixteenth, a chronicle is refused at half of the previous size. The memory is finite, so enough chronicles still fill
+it, at a number that grows with the logarithm of its size.
+
+**A second bug.** The leader skipped a fenced writer's `stamp_bound` if some of the request's events were deferred, and stored the others. By the code, that was
+possible before, while a shard defers the ids of a lost range. The bound is now always checked.
+
+**Tests.** `SmallIndexTest.BurstsOfManyChroniclesDoNotExhaustTheReserve`, `EventRefusalTest.NearlyFullIndexDefersASuffixOfABurst` and `StampBoundAppliesToThePrefixBeforeDeferredEvents`.
 
 **Untried.** The disk has no such reserve, because other programs fill it too. By the code, four chronicles can exhaust one of up to 54 GiB.

@@ -25,11 +25,14 @@ whatever the free space. So did the replicas of a keeper that was out for a shar
 **Tests.** `SmallDiskWithSpareTest.FullKeeperCreatesNoReplicaWhenAPeerFails` and `ExcludedForShareTest.CopiesNoLogInAFailover`.
 In the tester's scripts, the full keeper keeps its 62 MiB, and the failovers take 0.25 s.
 
-## Open: the rejoin of a keeper that is out for a share
+## The rejoin of a keeper that is out for a share
 
 It rejoins about 2 s after a peer fails, or after two minutes without a replacement. After its replacement, it can also get a partition again, probably because
 the removal of its replicas ends its exclusion. If the entries do not fit, it copies until it is excluded again, which [takes part of its reserve](catch-up-exhausts-reserve.md). Appends continue.
 
-**A failed attempt** kept it replaceable while a peer is down. With four keepers it still rejoined. **Untried:** it could ask for the size of the missed entries before it rejoins.
+**A failed attempt** kept it replaceable while a peer is down. With four keepers it still rejoined.
 
-**Test.** `ExcludedForShareTest.KnownIssueKeepsItsReserveWhileAPeerIsDown`.
+**Fix.** An exhausted keeper asks its peers for the sizes of all logs that it lacks or has kept, and stays out until the difference fits. It still rejoins if it is needed as the second member.
+A log that it gets after its replacement [stops at the reserve](catch-up-exhausts-reserve.md#the-rate-limit-is-replaced).
+
+**Tests.** `ExcludedForShareTest.KeepsItsReserveWhileAPeerIsDown` and `KeepsItsReserveUntilLongAfterItsReplacement`.

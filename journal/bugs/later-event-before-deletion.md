@@ -12,10 +12,12 @@ partition each got an event, and the first story was deleted. Its payload was st
 **Tests:** `LongWindowTest.LaterEventBeforeTheDeletionDoesNotDelayTheErasure`, and for the cost
 `KeeperTrimTest.AlternatingStoriesWithLongWindowsCauseTwoSnapshotsAMinute`. **Untried:** appends of both stories that wait for id lookups at the same time.
 
-## Open: two deleted stories
+## Two deleted stories
 
 If both of those other stories are deleted, the events since the last snapshot stay until the third story's event is merged. A snapshot for
 each story would prevent that, but each has the whole shard table, so the bytes per minute would grow with the square of the story count.
 Logging unpublished events again would too, with a new log format.
 
-**Test:** `LongWindowTest.KnownIssueLaterEventBeforeTwoDeletionsDoesNotDelayTheErasure`.
+**Fix.** [Compaction](../log-compaction.md) erases them, and replaces these snapshots.
+
+**Test:** `LongWindowTest.LaterEventBeforeTwoDeletionsDoesNotDelayTheErasure`.

@@ -25,11 +25,13 @@ table for each deleted shard with a late event, and at most one more snapshot.
 
 **Test:** `LongWindowTest.LaterEventDoesNotDelayTheErasureOfDeletedStoriesWithLongWindows`.
 
-## Open: an earlier event retains everything after it
+## An earlier event retained everything after it
 
 For up to two windows, the merged events of other chronicles stay in the log behind such an event, and can fill the disks. The story itself is
 refused, but that frees nothing. Relocation cannot help, because a replica that catches up needs every entry after the snapshot. The
 unpublished events would have to be logged again after a snapshot, with their ids, registrations and dictionaries, which changes the log
 format and the meaning of a snapshot. That was not attempted.
 
-**Test:** `LongWindowTest.KnownIssueEarlierEventRetainsNoMergedEventsOfOtherChronicles`.
+**Fix.** That reasoning was wrong. [Compaction](../log-compaction.md) removes the cause, and replaces both fixes above.
+
+**Tests:** `LongWindowTest.EarlierEventRetains*` and `CompactedLogTest`.

@@ -38,3 +38,5 @@ gave `RetriesLeaderWithLowBandwidthAtGrowingIntervals` a schedule with a freeze 
 
 [Keeping the replicas](two-nearly-full-keepers.md) does not change that. Whatever the other two accept beyond this keeper's free space, it must copy when
 one of them fails, and it then refuses every chronicle. **Untried:** a second member that stores only new entries, which would leave the older ones with one copy.
+
+That member could not apply its entries before it has the older ones, so it could neither trim them nor tell which chronicle to refuse. [Compaction](../log-compaction.md) shrinks only the merged part of a log.

@@ -13,8 +13,14 @@ but cannot reach etcd.
 
 **Tests:** `StoryCountQuotaTest.*`.
 
-**Still open.** Coordinators that disagree on the creator, because it is cut off, paused or very slow, can each admit the remaining quota to
-concurrent creations, until their watches deliver the others' records. `KnownIssueHoldsWhileCoordinatorsCannotReachEachOther` shows it.
-An exact quota needs a condition in etcd: a key for each chronicle that every creation writes, and that a creation near the quota
-compares with the revision in its cache. `BatchingStore` would have to combine such transactions, or a burst takes one commit for each story.
-That was not tried.
+## Coordinators that disagree on the creator
+
+If the creator was cut off, paused or very slow, each coordinator could admit the remaining quota, until its watch delivered the others' records.
+
+**Fix.** Every creation writes `last_creation/CHRONICLE`. Near the quota, `CreationRounds` reads its revision, waits for the cache, and makes up to 41 creations conditional on it. `BatchingStore` joins them into one transaction.
+The existing key `last_creation` would have let another chronicle's burst starve them. Checking a story's rank after its record is written would have needed a way to abort a creation.
+
+**Cost.** One empty key per chronicle. Near the quota, a chronicle's transactions are sequential, and each creation needs up to two more reads. The default quota of 10 million is not near.
+"Near" follows from the cached count, so a cache that lacks over 12,288 creations per coordinator could misjudge it.
+
+**Tests:** `StoryCountQuotaTest.HoldsWhileCoordinatorsCannotReachEachOther` and `BurstNearTheQuotaSharesTransactions`.

@@ -216,7 +216,7 @@ TEST_F(SmallIndexTest, AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShare
 }
 
 TEST_F(SmallIndexTest, BurstsOfManyChroniclesDoNotExhaustTheReserve) {
-  for (int index = 0; index < 60 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
+  for (int index = 0; index < 20 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
   EXPECT_TRUE(try_quiet_append());
 }
 

@@ -32,8 +32,8 @@ void LogSalvage::handle_entries(const Result<std::vector<LogEntry>>& entries) {
   // As in a candidate's catch-up, the keeper's other partitions need a part of the reserve.
   const DiskReserve& reserve = state_.context.disk_reserve;
   if (reserve.used_bytes > 0 && used_reserve_bytes_ / 3 > reserve.free_bytes) {
-    return finish_copy(make_error(ErrorCode::kUnavailable, "the disk has no room for a copy of the log: {} bytes are free",
-                                  reserve.free_bytes));
+    return finish_copy(make_error(ErrorCode::kUnavailable,
+                                  "the disk has no room for a copy of the log: {} bytes are free", reserve.free_bytes));
   }
   for (const LogEntry& entry : *entries) {
     if (reserve.used_bytes > 0) used_reserve_bytes_ += entry.content.get_stored_bytes().size();
