@@ -150,6 +150,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [plumbing-libraries](plumbing-libraries.md): XML, base64 and UTF-16
 - [runbook](runbook.md): Tested procedures, and work after a restore
 - [access-control](access-control.md): TLS and revocable tokens
+- [token-rotation](token-rotation.md): Replacing a running client's token, expiry, last use and the audit log
 - [node-certificates](node-certificates.md): Which certificates are nodes, and who may claim
 - [foreign-clusters](foreign-clusters.md): Requests that reach another cluster
 
