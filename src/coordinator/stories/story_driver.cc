@@ -99,10 +99,10 @@ void StoryDriver::write_new_record(const std::shared_ptr<Creation>& creation, Ta
   const auto mutation = [=, this](std::optional<StoryRecord>& record, Transaction& transaction) {
     return try_make_new_record(*creation, record, transaction);
   };
+  const Callback<StoryRecord> on_created = std::bind_front(&StoryDriver::finish_creation, this, creation);
+  if (is_registry_path(creation->path)) return commit_registry(creation->path, mutation, on_created);
   update_and_wait(creation->path, mutation,
-                  {.wait = Wait::kUntilCreated,
-                   .callback = std::bind_front(&StoryDriver::finish_creation, this, creation),
-                   .on_updated = std::move(on_updated)});
+                  {.wait = Wait::kUntilCreated, .callback = on_created, .on_updated = std::move(on_updated)});
 }
 
 bool StoryDriver::try_make_new_record(Creation& creation, std::optional<StoryRecord>& record,
@@ -164,6 +164,31 @@ void StoryDriver::finish_creation(const std::shared_ptr<Creation>& creation, Res
   creation->callback(is_missing ? make_creation_error(creation->path) : std::move(record));
 }
 
+void StoryDriver::commit_registry(const std::string& path, const RecordMutation<StoryRecord>& create,
+                                  const Callback<StoryRecord>& callback) {
+  if (context_.node.unknown_ranges.empty()) return update_and_wait(path, create, {Wait::kUntilCreated, callback});
+  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& stored_time) {
+    if (!stored_time) return callback(stored_time.error());
+    // A second write would repeat a condition that may have failed.
+    const auto write_count = std::make_shared<int>();
+    const auto mutation = [=](std::optional<StoryRecord>& record, Transaction& transaction) {
+      std::optional<StoryRecord> created = record;
+      if (!create(created, transaction) || ++*write_count > 1) return false;
+      created->story.created_at = std::max(created->story.created_at, stored_time->record.value_or(RunningTime()).end);
+      transaction.conditions.push_back({kAppliedRunningTimeKey, stored_time->revision});
+      record = std::move(created);
+      return true;
+    };
+    const auto on_updated = [=](const Result<StoryRecord>& record) {
+      if (record || *write_count <= 1) return callback(record);
+      // The caller is a coordinator's writer of the registry, which repeats its request.
+      callback(make_error(ErrorCode::kUnavailable, "the running time changed during the creation of {:?}", path));
+    };
+    update_and_wait(path, mutation, {Wait::kUntilCreated, on_updated});
+  };
+  read_record<RunningTime>(context_.node.metadata, kAppliedRunningTimeKey, scope_.bind(on_read));
+}
+
 void StoryDriver::create_story_locally(const DelegateCreationRequest& request, Callback<StoryRecord> callback) {
   const auto create = [this, request](Callback<StoryRecord> on_created) {
     create_story(request.path, request.settings, request.supplies_timestamps, ChangeGuard(request.change_count),
@@ -215,7 +240,9 @@ void StoryDriver::change_retention(const std::string& path, const StoryChange& c
       if (!record) return false;
       StoryRecord changed = *record;
       if (!change(changed) || ++*write_count > 1) return false;
-      changed.expired_through = apply_retention(*record, applied->record.value_or(RunningTime()));
+      const RunningTime running_time = applied->record.value_or(RunningTime());
+      changed.cutoff_at_retention_change = changed.expired_through = apply_retention(*record, running_time);
+      changed.retention_changed_at = running_time.end;
       transaction.conditions.push_back({kAppliedRunningTimeKey, applied->revision});
       record = std::move(changed);
       return true;

@@ -66,6 +66,11 @@ class StoryDriver {
   void write_new_record(const std::shared_ptr<Creation>& creation, Task on_updated);
   bool try_make_new_record(Creation& creation, std::optional<StoryRecord>& record, Transaction& transaction);
   void finish_creation(const std::shared_ptr<Creation>& creation, Result<StoryRecord> record);
+  // Applies `create`. After a recovery, it raises a new registry's `created_at` to the applied running time, on
+  // condition that this is unchanged, because a follow may have been told that the chronicle has no story below that
+  // time.
+  void commit_registry(const std::string& path, const RecordMutation<StoryRecord>& create,
+                       const Callback<StoryRecord>& callback);
   // Returns whether the creation of `path` could exceed the quota `story_count` together with the pending creations of
   // all coordinators.
   bool may_exceed_story_count(const std::string& path);
