@@ -403,11 +403,20 @@ TEST_F(ExcludedForShareTest, CopiesNoLogInAFailover) {
   EXPECT_FALSE(is_leader(keeper));
 }
 
-// See journal/bugs/excluded-keeper-copies-logs.md.
-TEST_F(ExcludedForShareTest, KnownIssueKeepsItsReserveWhileAPeerIsDown) {
+TEST_F(ExcludedForShareTest, KeepsItsReserveWhileAPeerIsDown) {
   simulator_.get_network().isolate_machine(leader);
   expect_appends_within(1s, 10s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_used_bytes(), max_used_bytes), "max_used_bytes");
+  EXPECT_LE(get_used_bytes(), max_used_bytes);
+}
+
+TEST_F(ExcludedForShareTest, KeepsItsReserveUntilLongAfterItsReplacement) {
+  constexpr uint64_t kReserveBytes = 32 * kMiB;
+  for (int round = 0; round < 4; ++round) append_large_events("holder/window");
+  get_disk_faults(keeper) = {.capacity_bytes = 2 * kReserveBytes};
+  meters_.clear();
+  writers_.clear();
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes + 2 * kMiB; }, 3min));
+  EXPECT_THAT(list_holder_assignees("holder"), testing::Not(Contains(keeper)));
 }
 
 TEST_F(ExcludedForShareTest, StopsCopyingNearItsReserveWhenItRejoins) {
@@ -462,6 +471,54 @@ TEST_F(OversizedCatchUpTest, RejoinsAfterTheEventsAreDeleted) {
   cluster_.get_host("keeper-0").process->kill();
   expect_appends_within(1s, 15s);
   EXPECT_THAT(operator_.fetch_problems(), IsEmpty());
+}
+
+// The keeper's previous sample of its free space is 1 TiB.
+struct ShrinkingDiskTest : OversizedCatchUpTest {
+  void SetUp() override {
+    isolate_keeper_and_limit_disk();
+    get_disk_faults("keeper-0") = {};
+    simulator_.run_for(300ms);
+    simulator_.get_network().reconnect_machine("keeper-0");
+    ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes / 2; }));
+    get_disk_faults("keeper-0") = {.capacity_bytes = 2 * kReserveBytes};
+  }
+};
+
+TEST_F(ShrinkingDiskTest, CatchUpStopsAtTheReserve) {
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes + 2 * kMiB; }, 5s));
+}
+
+// A follower misses a burst that exceeds its disk. The leader then fails, and only that follower can reach etcd.
+TEST_F(SmallDiskWithoutStandbyTest, ClaimantKeepsPartOfItsReserve) {
+  constexpr uint64_t kReserveBytes = 8 * kMiB;
+  session_.call_coordinator(CreateStoryRequest{"holder/window", {.acceptance_window = 10min}}, 1s, [](const auto&) {});
+  simulator_.run_for(1s);
+  const std::vector<std::string> members = list_holder_assignees("holder");
+  const std::string& claimant = members[1];
+  SimulatedNetwork& network = simulator_.get_network();
+  StoryWriter writer(session_, "holder/window", {});
+  get_disk_faults(claimant) = {.capacity_bytes = 2 * kReserveBytes};
+  simulator_.run_for(300ms);
+  for (const size_t index : {0, 2}) network.cut_link(members[index], SimulatedMetadata::kMachineName);
+  network.isolate_machine(claimant);
+  std::string payload(256 * kKiB, 0);
+  std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
+  size_t pending_count = 0;
+  for (; pending_count < 80; ++pending_count)
+    writer.append_event({.payload = payload}, [&](const AppendResult&) { --pending_count; });
+  ASSERT_TRUE(simulator_.run_until([&] { return pending_count == 0; }));
+  network.isolate_machine(members[0]);
+  network.reconnect_machine(claimant);
+
+  const auto get_used_bytes = [&] { return cluster_.get_host(claimant).machine.get_disk().get_used_bytes(); };
+  // Only a claimant takes more than half of the reserve.
+  ASSERT_TRUE(simulator_.run_until([&] { return get_used_bytes() > kReserveBytes * 3 / 2 + kMiB / 2; }, 15s));
+  EXPECT_FALSE(simulator_.run_until([&] { return get_used_bytes() > 2 * kReserveBytes - kMiB / 2; }, 10s));
+  EXPECT_THAT(operator_.fetch_problems(), Each(testing::Not(HasSubstr("cannot sync its WAL"))));
+  network.heal_all();
+  simulator_.run_for(10s);
+  expect_appends_within(1s, 5s);
 }
 
 // The parameter is whether the keeper restarts while its disk is full.

@@ -291,7 +291,6 @@ void ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) 
       table_.set_entry(std::move(record), stored_at);
       continue;
     }
-    writer_.prepare_entry();
     const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
     store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
     leader_.proposer.request_entry();
