@@ -131,8 +131,8 @@ const StoryRecord* StoryCache::find_story(StoryId story) const {
 std::optional<std::vector<const StoryCache::KeyedEntry*>> StoryCache::list_changed_entries(Revision revision,
                                                                                            size_t max_count) const {
   std::vector<const KeyedEntry*> entries;
-  for (auto next = entries_by_revision_.rbegin(); next != entries_by_revision_.rend(); ++next) {
-    if (next->first.first <= revision) break;
+  for (auto next = entries_by_revision_.upper_bound({revision, StoryId{UINT64_MAX}});
+       next != entries_by_revision_.end(); ++next) {
     if (entries.size() == max_count) return std::nullopt;
     entries.push_back(next->second);
   }

@@ -17,7 +17,10 @@ constexpr RetryPolicy kCopies{.timeout = 10s, .hedge_delay = 100ms, .has_indepen
 // A node is silent unless it has an entry in `error_codes`, with which it fails after 1 µs.
 struct RetriedCallTest : testing::Test, RetriedCall::Handler {
   std::vector<NodeEndpoint> list_nodes() override { return nodes; }
-  bool admit_hedge() override { return admits_hedges; }
+  bool admit_hedge() override {
+    ++hedge_check_count;
+    return admits_hedges;
+  }
   void handle_call_delay() override { ++delay_report_count; }
   void handle_call_failure(const Error& error) override { failures.push_back(error.code); }
   void send_attempt(const NodeEndpoint& node) override {
@@ -46,6 +49,7 @@ struct RetriedCallTest : testing::Test, RetriedCall::Handler {
   std::vector<std::string> attempts;
   std::vector<ErrorCode> failures;
   int delay_report_count = 0;
+  int hedge_check_count = 0;
 };
 
 TEST_F(RetriedCallTest, KeepsTheNodeThatAnsweredAfterAFailure) {
@@ -67,6 +71,21 @@ TEST_F(RetriedCallTest, TimesOutOnceAndThenAvoidsTheSilentNode) {
   EXPECT_THAT(failures, ElementsAre(ErrorCode::kUnavailable));
   call.start_call(kSequential);
   EXPECT_THAT(attempts, ElementsAre("a", "b"));
+}
+
+TEST_F(RetriedCallTest, ChecksARefusedSecondHedgeLessOftenUntilAnAttemptFails) {
+  call.start_call({.timeout = 10s, .hedge_delay = 20ms});
+  simulator.run_for(30ms);
+  admits_hedges = false;
+  simulator.run_for(6s);
+  EXPECT_THAT(take_attempts(), ElementsAre("a", "b"));
+  EXPECT_LT(hedge_check_count, 15);
+  admits_hedges = true;
+  call.report_failure("a", {ErrorCode::kUnavailable, "failed"});
+  simulator.run_for(10ms);
+  EXPECT_THAT(attempts, ElementsAre("c"));
+  simulator.run_for(4s);
+  EXPECT_THAT(failures, ElementsAre(ErrorCode::kUnavailable));
 }
 
 TEST_F(RetriedCallTest, ProgressPostponesTheTimeoutAndTheHedge) {
