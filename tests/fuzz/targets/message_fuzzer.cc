@@ -1,4 +1,4 @@
-// Every request, reply and stored record, including manifests and catalog records. The first byte selects the type.
+// Every request, reply and stored record, including manifests and catalog records. Two bytes select the type.
 #include "fuzz/targets/fuzz_target.h"
 #include "generated/schema_types.h"
 
@@ -6,7 +6,7 @@ namespace storylog::fuzz {
 namespace {
 
 constexpr size_t kTypeCount = boost::mp11::mp_size<SchemaTypes>::value;
-static_assert(kTypeCount <= 256);
+using TypeIndex = uint16_t;
 
 template <typename Message>
 bool check_message(std::string_view bytes) {
@@ -21,15 +21,16 @@ bool check_message(std::string_view bytes) {
 
 std::string generate_seed(ValueGenerator& generator) {
   return boost::mp11::mp_with_index<kTypeCount>(generator.draw_integer(0, kTypeCount - 1), [&](auto index) {
-    return static_cast<char>(index) +
+    const TypeIndex type_index = index;
+    return std::string(reinterpret_cast<const char*>(&type_index), sizeof(type_index)) +
            serialize(generator.draw_value<boost::mp11::mp_at<SchemaTypes, decltype(index)>>());
   });
 }
 
 bool check_input(std::string_view input) {
-  if (input.empty()) return false;
-  return boost::mp11::mp_with_index<kTypeCount>(load_value<uint8_t>(input.data()) % kTypeCount, [&](auto index) {
-    return check_message<boost::mp11::mp_at<SchemaTypes, decltype(index)>>(input.substr(1));
+  if (input.size() < sizeof(TypeIndex)) return false;
+  return boost::mp11::mp_with_index<kTypeCount>(load_value<TypeIndex>(input.data()) % kTypeCount, [&](auto index) {
+    return check_message<boost::mp11::mp_at<SchemaTypes, decltype(index)>>(input.substr(sizeof(TypeIndex)));
   });
 }
 
