@@ -7,10 +7,13 @@
 #include <boost/container/small_vector.hpp>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
+#include <cstring>
 #include <optional>
 #include <span>
 
+#include "core/bytes.h"
 #include "interpreter_lock.h"
 #include "json/json_normalizer.h"
 #include "json/json_string.h"
@@ -28,15 +31,18 @@ struct Converters {
   py::object encode_text;      // Replaces surrogates.
 };
 
-// Returns nullopt if `text` has a surrogate. The result lives as long as `text`.
-std::optional<std::string_view> try_view_text(PyObject* text) {
-  if (PyUnicode_IS_COMPACT_ASCII(text))
-    return std::string_view(static_cast<const char*>(PyUnicode_DATA(text)), PyUnicode_GET_LENGTH(text));
+[[gnu::noinline]] std::optional<std::string_view> try_encode_utf8(PyObject* text) {
   Py_ssize_t size_bytes = 0;
   if (const char* bytes = PyUnicode_AsUTF8AndSize(text, &size_bytes)) return std::string_view(bytes, size_bytes);
   if (PyErr_ExceptionMatches(PyExc_UnicodeEncodeError) == 0) throw py::error_already_set();
   PyErr_Clear();
   return std::nullopt;
+}
+
+// Returns nullopt if `text` has a surrogate. The result lives as long as `text`.
+inline std::optional<std::string_view> try_view_text(PyObject* text) {
+  if (!PyUnicode_IS_COMPACT_ASCII(text)) return try_encode_utf8(text);
+  return std::string_view(static_cast<const char*>(PyUnicode_DATA(text)), PyUnicode_GET_LENGTH(text));
 }
 
 // Most pieces of a payload have a few bytes, for which std::string's calls cost more than the copy.
@@ -72,12 +78,23 @@ class TextBuffer {
   size_t size_bytes_ = 0;
 };
 
-bool needs_escape(std::string_view text) {
-  uint8_t marks = 0;  // Without a branch, the compiler uses vector instructions.
-  for (const uint8_t character : text)
-    marks |= static_cast<uint8_t>(character < ' ') | static_cast<uint8_t>(character == '"') |
-             static_cast<uint8_t>(character == '\\');
-  return marks != 0;
+// Copies `text`, and returns whether none of its characters needs an escape. Most texts are keys of a few words, for
+// which a loop over bytes and a call of memcpy would cost several times as much.
+bool copy_plain_text(std::string_view text, char* output) {
+  using Word [[gnu::vector_size(8)]] = uint8_t;
+  const auto mark_escapes = [](auto bytes) { return (bytes < ' ') | (bytes == '"') | (bytes == '\\'); };
+  uint64_t marks = 0;
+  if (text.size() < sizeof(Word)) {
+    for (const char character : text) marks |= mark_escapes(static_cast<uint8_t>(*output++ = character));
+    return marks == 0;
+  }
+  for (size_t end_offset = 0; end_offset < text.size();) {
+    end_offset = std::min(end_offset + sizeof(Word), text.size());
+    const auto word = load_value<Word>(text.data() + end_offset - sizeof(Word));
+    std::memcpy(output + end_offset - sizeof(Word), &word, sizeof(Word));
+    marks |= std::bit_cast<uint64_t>(mark_escapes(word));
+  }
+  return marks == 0;
 }
 
 class JsonEncoder {
@@ -123,18 +140,16 @@ class JsonEncoder {
   }
 
   void append_string(std::string_view text) {
-    if (needs_escape(text)) {
-      escaped_text_.clear();
-      append_json_string(escaped_text_, text);
-      text_ += escaped_text_;
-      return;
-    }
-    text_.write_bytes(text.size() + 2, [=](char* output) {
-      *output = '"';
-      output = std::ranges::copy(text, output + 1).out;
-      *output = '"';
-      return output + 1;
+    bool is_plain = false;
+    text_.write_bytes(text.size() + 2, [&](char* output) {
+      output[0] = output[text.size() + 1] = '"';
+      is_plain = copy_plain_text(text, output + 1);
+      return is_plain ? output + text.size() + 2 : output;
     });
+    if (is_plain) return;
+    escaped_text_.clear();
+    append_json_string(escaped_text_, text);
+    text_ += escaped_text_;
   }
 
   template <typename Number>

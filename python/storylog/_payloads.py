@@ -31,6 +31,8 @@ _SECONDS_PER_NUMPY_UNIT = {"W": 604800, "D": 86400, "h": 3600, "m": 60} | {
 
 
 def encode_payload(payload: object) -> bytes:
+    if type(payload) is dict:  # The usual case. Each isinstance that fails costs 1% of an append.
+        return _encode_normalized_json(payload)
     if isinstance(payload, str):
         return _encode_text(payload)
     if isinstance(payload, (bytearray, memoryview)):

@@ -95,6 +95,12 @@ def test_payloads_have_the_bytes_that_the_json_module_writes():
         assert encode_payload(payload) == json.dumps(payload, ensure_ascii=False, separators=(",", ":")).encode()
 
 
+@pytest.mark.parametrize("character", ['"', "\\", "\x1f", " ", "\x7f", "\xe9"])
+def test_a_character_is_escaped_at_every_offset_of_a_text(character):
+    texts = ["a" * offset + character + "b" * suffix_length for offset in range(20) for suffix_length in range(20)]
+    assert encode_payload(texts) == json.dumps(texts, ensure_ascii=False, separators=(",", ":")).encode()
+
+
 @dataclasses.dataclass
 class NamedScores(dict):
     name: str
