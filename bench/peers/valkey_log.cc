@@ -43,7 +43,9 @@ class ValkeyConnection : public PeerConnection {
     STORYLOG_CHECK(!line->empty() && !line->starts_with('-'), "Valkey replied {}", *line);
     std::optional<std::string_view> value = line->substr(1);
     if (line->starts_with('*')) {
-      remaining_count_ += parse_leading_integer(*value) - 1;
+      const uint64_t element_count = parse_leading_integer(*value);
+      STORYLOG_CHECK(element_count > 0, "Valkey replied with an empty array");
+      remaining_count_ += element_count - 1;
       return true;
     }
     if (line->starts_with('$')) value = take_bytes(input, parse_leading_integer(*value));
