@@ -340,6 +340,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
+- [candidate-waits-for-pauses](candidate-waits-for-pauses.md): A candidate's catch-up waited for other partitions' pauses
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
 
 ## Interfaces, administration and tests

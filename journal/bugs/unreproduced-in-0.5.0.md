@@ -2,5 +2,4 @@
 
 Independent testers noted these, and did not confirm them.
 
-- `CatchUp::handle_reply`: a candidate's catch-up waits for the shared `next_catch_up_time`, so other partitions' pauses of up to 100 ms each can delay a failover.
 - Deletions from a full archive can stall if the free space exceeds the probe's 4 MiB but is smaller than a snapshot of the metadata.

@@ -1,6 +1,7 @@
 #include "replication/catch_up.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/coverage.h"
 #include "replication/failover/membership.h"
@@ -63,7 +64,7 @@ std::vector<NodeEndpoint> CatchUp::list_sources() const {
 
 void CatchUp::add_source(const NodeEndpoint& node) {
   extra_source_ = node;
-  is_candidate_ = true;
+  if (!std::exchange(is_candidate_, true)) timer_->cancel();
 }
 
 bool CatchUp::is_paced() const { return !is_candidate_ && !is_required(state_); }
@@ -181,9 +182,9 @@ void CatchUp::store_entries(const FetchedEntries& fetched, Duration fetch_durati
   const Duration pause = is_paced() && !fetched.entries.empty()
                              ? pacer_.record_fetch(fetched.entries.size(), size_bytes, fetch_duration)
                              : 0ns;
-  context.next_catch_up_time = std::max(context.next_catch_up_time, now) + std::max(transfer_time, pause);
-  context.wal.wait_for_sync(scope_.bind([this, min_delay, resume_time = context.next_catch_up_time] {
-    resume_after(std::max(resume_time - state_.context.get_monotonic_time(), min_delay));
+  context.catch_up_schedule.record_fetch(transfer_time, pause, now);
+  context.wal.wait_for_sync(scope_.bind([this, min_delay, schedule = context.catch_up_schedule] {
+    resume_after(std::max(schedule.get_next_fetch_time(is_paced()) - state_.context.get_monotonic_time(), min_delay));
   }));
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "replication/catch_up_schedule.h"
 #include "replication/failover/hold_down_timer.h"
 #include "replication/failover/link_monitor.h"
 #include "replication/failover/stall_history.h"
@@ -79,7 +80,7 @@ struct ReplicationContext {
   RpcClient fetch_rpc;
   LocalRequestHandler& local_handler;
   CallbackScope local_request_scope;
-  MonotonicTime next_catch_up_time;
+  CatchUpSchedule catch_up_schedule;
   bool is_stopping = false;
   bool is_unreachable = false;                      // See ReachabilityMonitor.
   std::optional<MonotonicTime> missed_commit_time;  // Reset by each ReplicateRequest.

@@ -1,5 +1,6 @@
 // A follower misses 8 s of entries, and catches up while the leader goes on committing 2.5 MB/s.
 #include "replication/catch_up_pacer.h"
+#include "replication/catch_up_schedule.h"
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -60,6 +61,16 @@ TEST_F(CatchUpPacingTest, YieldsIfConnectionsGetEqualShares) {
   const Outcome outcome = measure_catch_up({.bytes_per_second = 6'500'000});
   EXPECT_LT(outcome.max_commit_latency_ms, 100);
   EXPECT_LT(outcome.catch_up_ms, 30'000);
+}
+
+TEST(CatchUpSchedule, ACandidateSharesTheRateLimitButNotThePausesOfOtherPartitions) {
+  CatchUpSchedule schedule;
+  const MonotonicTime now(1h);
+  schedule.record_fetch(1ms, 100ms, now);
+  schedule.record_fetch(1ms, 100ms, now);
+  schedule.record_fetch(5ms, 0ms, now);
+  EXPECT_EQ(schedule.get_next_fetch_time(/*is_paced=*/false), now + 7ms);
+  EXPECT_EQ(schedule.get_next_fetch_time(/*is_paced=*/true), now + 205ms);
 }
 
 TEST(CatchUpPacer, KeepsFetchingHoweverSlowTheRepliesAre) {
