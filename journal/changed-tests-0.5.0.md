@@ -152,6 +152,7 @@ Someone other than its author read each of the first three changes.
 | `KnownIssueMakeCursorLacksTheDefaultStart` became `CursorOfAnEventKeepsTheDefaultStart` and `CursorOfATimeIsAnExplicitStart` | Not reviewed. It made its cursor from a time alone, which cannot carry a follow's origin. The second test has its steps, and expects `EXPIRED` |
 | The expected failures of a follow's lost chronicle, a chronicle's open start, and a removed shard without etcd are ordinary tests | Stricter. They also read a recreated story, use asyncio, and replay the appended events |
 | `ReplayHasNoIdTwiceIfItIsReusedWhileNowIsResolved` lets the followers apply the id floor before it heals the links | Not reviewed. The assertions are the same. The keepers' watch of the nodes changed its schedule to one in which the replay returns the first event and is then `EXPIRED`, as documented. That happened in 1 of 300 schedules before the watch, 2 of 100 with it, and 0 of 300 with the wait |
+| `ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired` waits 10 ms for its first lease of 1 ms to end | Not reviewed. The assertions are the same. Its setup required the second take to arrive after that lease, which another schedule broke |
 | The test of `archive verify` without packs waits until the mirror has their publication | Not reviewed. The assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Not reviewed. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Not reviewed, and looser. It failed once with `incomplete`, probably because its mirror preceded the publication. Waiting for the mirror would restore it |

@@ -130,6 +130,7 @@ TEST_F(ClaimTest, FinishOfALongClaimOutlastsTheRetentionOfThePreviousSteps) {
 
 TEST_F(ClaimTest, ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired) {
   ASSERT_TRUE(take_claim(first, "first", {.lease = 1ms})->won);
+  simulator.run_for(10ms);  // A call can take less than the lease.
   ASSERT_TRUE(take_claim(second, "second", {.lease = kRetention - 1s})->won);
   for (size_t count = 0; count < 8; ++count) {
     simulator.run_for(5s);
