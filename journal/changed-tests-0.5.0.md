@@ -155,6 +155,7 @@ Someone other than its author read each of the first three changes.
 | The test of `archive verify` without packs waits until the mirror has their publication | Reviewed. The wait precedes the damage, and the assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Reviewed. The release build still checks the limits. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Reviewed: looser. It failed once with `incomplete`, probably because its mirror preceded the publication. **Restored:** it waits for the mirror, and requires `DATA_LOSS` |
+| `ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired` waits 10 ms for its first lease of 1 ms to end | Reviewed. The assertions are the same. Its setup required the second take to arrive after that lease, which another schedule broke |
 | `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Reviewed. The assertions are the same. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
 | `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Stricter. The take must win during the outage |
 | `test_cluster_version.py` passes the program to run as an argument | Reviewed. The assertions are the same |
@@ -191,3 +192,6 @@ the pages of events, rows and skipped stories. Reviewed: stricter.
 ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Reviewed: as strict.
 
 **`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
+
+**`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
+Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.

@@ -1,6 +1,5 @@
 // Saturates a simulated cluster with default settings, and checks that its goodput does not collapse.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -216,9 +215,9 @@ TEST_F(SmallIndexTest, AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShare
   EXPECT_TRUE(try_quiet_append());
 }
 
-TEST_F(SmallIndexTest, KnownIssueBurstsOfManyChroniclesExhaustTheReserve) {
-  for (int index = 0; index < 12 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(try_quiet_append()), "try_quiet_append");
+TEST_F(SmallIndexTest, BurstsOfManyChroniclesDoNotExhaustTheReserve) {
+  for (int index = 0; index < 20 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
+  EXPECT_TRUE(try_quiet_append());
 }
 
 class SmallDiskTest : public SaturatedClusterTest {

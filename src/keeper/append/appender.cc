@@ -113,6 +113,14 @@ void Appender::check_storage(const CheckedAppend& append, const StoredShard& sha
   } else if (const std::string* cause = partition_.back_pressure.find_cause(shard.record.story.path)) {
     STORYLOG_COVER("keeper.append_back_pressure");
     refusals.defer_events(make_back_pressure_rejection(*cause), is_new);
+  } else if (IndexGrowthLimiter& growth = partition_.index_growth; growth.is_active()) {
+    size_t new_count = 0;
+    for (size_t index = 0; index < append.get_call().event_count; ++index) new_count += is_new(index) ? 1 : 0;
+    const size_t admitted_count = growth.admit_events(shard.record.story.path, new_count);
+    if (admitted_count == new_count) return;
+    size_t visited_count = 0;
+    refusals.defer_events(make_back_pressure_rejection(growth.describe_limit(shard.record.story.path)),
+                          [&](size_t index) { return is_new(index) && ++visited_count > admitted_count; });
   }
 }
 
@@ -145,18 +153,6 @@ uint64_t Appender::get_last_sequence(const StreamKey& key) const {
   return 0;
 }
 
-void Appender::separate_late_events(const AppendCall& call, const ShardRecord& shard) {
-  if (2 * shard.story.get_open_duration() <= Proposer::kMaxExtraRetention) return;
-  const Timestamp partition_clock = partition_.log.advance_clock();
-  Timestamp highest_timestamp;
-  for (const EventView event : EventRecords(call.records.view())) {
-    const Timestamp timestamp = event.timestamp == kUnstamped ? partition_clock : event.timestamp;
-    if (timestamp <= proposer_.get_max_supplied_timestamp(shard, partition_clock))
-      highest_timestamp = std::max(highest_timestamp, timestamp);
-  }
-  proposer_.separate_late_event(shard, highest_timestamp);
-}
-
 void Appender::process_append(AppendCall call) {
   const StoredShard* shard = require_open_shard(call);
   if (shard == nullptr) return;
@@ -169,7 +165,6 @@ void Appender::process_append(AppendCall call) {
 
   CheckedAppend append(std::move(call));
   if (auto valid = append.validate_events(*shard); !valid) return append.get_call().responder.send_error(valid.error());
-  separate_late_events(append.get_call(), shard->record);
   const IdStep step = append.start_id_check(*shard);
   if (is_behind_held_append || step != IdStep::kDone || find_expirable_original(append, *shard) ||
       try_finish_append(append, *shard, partition_.log.advance_clock()) > 0ns) {
@@ -328,8 +323,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   }
   // Each stamp raises the partition clock by one nanosecond.
   if (const std::optional<Timestamp>& bound = call.request.stamp_bound;
-      bound && may_store && !refusals.interrupts_sequence() &&
-      std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
+      bound && may_store && std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
     refusals.defer_events({RejectionReason::kStampBoundReached, fmt::format("stamp_bound={} is reached", *bound)},
                           [&](size_t index) { return append.is_new_event(shard, index); });
   }

@@ -7,6 +7,7 @@
 #include "client/read/read_position.h"
 #include "client/spool/spool_format.h"
 #include "clock/saved_time.h"
+#include "core/compressed_blocks.h"
 #include "core/zstd_frame.h"
 #include "keeper/append/dictionary_builder.h"
 #include "keeper/state/entry_format.h"
@@ -28,7 +29,6 @@
 #include "storage/segment/segment_reader.h"
 #include "storage/segment/segment_writer.h"
 #include "storage/wal/wal_progress.h"
-#include "support/compressed_blocks.h"
 
 namespace storylog {
 namespace {
