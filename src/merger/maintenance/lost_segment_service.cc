@@ -8,7 +8,6 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/manifest_rebuild.h"
 #include "merger/ids/id_notifier.h"
-#include "merger/read/record_refresher.h"
 #include "metadata/merger_ranking.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_reader.h"
@@ -279,7 +278,7 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     if (!search->lost_extents.empty())
       STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
     notify_id_holders(tiers_, records, [=, this](const IndexedTimes& /*times*/) {
-      refresh_all_catalog_records(tiers_, story, [search] { search->responder.send_reply({}); });
+      announcer_.announce_change(story, [search] { search->responder.send_reply({}); });
     });
   });
 }

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "merger/ids/id_section_reader.h"
+#include "merger/read/refresh_announcer.h"
 #include "schema/merger_messages.h"
 
 namespace storylog {
@@ -43,6 +44,7 @@ class LostSegmentService {
   RequestCoalescer<FileOffset, std::vector<Extent>> rebuilds_{1};
   // When a search first found each extent lost. A story's entry ends with its next successful request.
   std::map<StoryId, std::map<FileOffset, Timestamp>> detection_times_;
+  RefreshAnnouncer announcer_{tiers_};
 };
 
 }  // namespace storylog

@@ -1,7 +1,6 @@
 #include "merger/read/record_refresher.h"
 
 #include "core/coverage.h"
-#include "runtime/concurrent_loop.h"
 #include "schema/catalog_refresh_messages.h"
 #include "schema/mirror_messages.h"
 
@@ -70,16 +69,6 @@ class RecordRefresh : public std::enable_shared_from_this<RecordRefresh> {
 
 void refresh_catalog_record(Tiers& tiers, StoryId story, Callback<CatalogRecordPointer> callback) {
   std::make_shared<RecordRefresh>(tiers, story, std::move(callback))->read_store();
-}
-
-void refresh_all_catalog_records(Tiers& tiers, StoryId story, const Task& on_done) {
-  std::vector<NodeStatus> mergers = tiers.directory.get_mergers();
-  std::erase_if(mergers, [](const NodeStatus& merger) { return !merger.is_live; });
-  const auto send_request = [=, &tiers](size_t index, const Task& on_replied) {
-    tiers.get_rpc_client().call(mergers[index].node.address, RefreshCatalogRecordRequest{story}, kMaxCatalogRecordAge,
-                                [on_replied](const Result<EmptyReply>& /*reply*/) { on_replied(); });
-  };
-  run_concurrent_loop(tiers.runtime, mergers.size(), SIZE_MAX, send_request, on_done);
 }
 
 void register_catalog_refresh_handler(Tiers& tiers) {

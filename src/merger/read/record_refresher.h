@@ -10,8 +10,6 @@ inline constexpr Duration kMaxCatalogRecordAge = 2s;
 // Updates the cached catalog record of `story` for a read, and yields it. If etcd is slow or down, the record comes
 // from a coordinator's mirror. It may then be outdated, so it locates segments but proves no loss.
 void refresh_catalog_record(Tiers& tiers, StoryId story, Callback<CatalogRecordPointer> callback);
-// Makes each live merger do so. It waits for a silent one until its record is too old for a summary.
-void refresh_all_catalog_records(Tiers& tiers, StoryId story, const Task& on_done);
 void register_catalog_refresh_handler(Tiers& tiers);
 
 }  // namespace storylog

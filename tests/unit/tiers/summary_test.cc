@@ -379,6 +379,30 @@ TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
   EXPECT_TRUE(!after_cut && after_cut.error().code == ErrorCode::kDataLoss);
 }
 
+TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocksAfterTheCut) {
+  create_stories();
+  archive_rounds(5, 50);
+  const Extent lost = get_catalog_record().extents.at(2);
+  const NodeEndpoint merger = layout_.mergers.back();
+  const auto read_range = [&] {
+    const ReadTierRequest request{.story = layout_.story.id, .position = {lost.start}, .end = lost.end};
+    return wait_for_result<ReadTierReply>(
+        [&](auto callback) { session_->get_rpc_client().call(merger.address, request, 10s, callback); });
+  };
+  ASSERT_TRUE(read_range());
+  cut_off_from_servers(merger.name);
+  simulator_.run_for(10s);
+  for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
+  AcceptStoryLossRequest acceptance{kStoryPath};
+  acceptance.object_keys = {make_archive_key(lost)};
+  send_request(acceptance);
+  simulator_.run_for(10s);
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  const Result<ReadTierReply> reply = read_range();
+  EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kDataLoss);
+}
+
 TEST_F(SummaryTest, IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator) {
   create_stories();
   archive_rounds(5, 50);
