@@ -234,8 +234,12 @@ void ShardSender::handle_outcomes(BatchIterator batch, const Attempt& attempt, c
                                   TickTime tick_time) {
   const MonotonicTime now = last_progress_time_;
   --batch->delivery.unanswered_attempt_count;
-  congestion_window_.handle_acknowledgement(batch->sent_records.size(), now - attempt.send_time, reply.commit_latency,
-                                            is_window_limited_);
+  // A smaller window cannot shorten the time that a reply waits for this process, whose machine may be starved.
+  const Duration latency = now - attempt.send_time;
+  const Duration reply_delay =
+      reply.cluster_time == Timestamp() ? 0ns : session_.convert_to_cluster_time(now) - reply.cluster_time;
+  congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency - std::clamp(reply_delay, 0ns, latency),
+                                            reply.commit_latency, is_window_limited_);
   late_reply_count_ = tick_time && now > *tick_time + reply.tick ? late_reply_count_ + 1 : 0;
   owner_.set_tick(reply.tick);
   if (!reply.dictionary.empty()) compressor_.set_dictionary(reply.dictionary, attempt.send_time);

@@ -544,6 +544,23 @@ TEST(CongestionWindowTest, GrowsOnALongLinkWhileRequestsTakeTwoRoundTrips) {
   }
 }
 
+// The process runs for 20 ms at a time, and appends 200 events of 1 KiB a second.
+TEST_F(StoryWriterTest, KeepsUpWhileItsOwnProcessIsOftenStopped) {
+  commit_delay = 25ms;
+  open_story();
+  auto& process = dynamic_cast<SimulatedProcess&>(session.get_runtime());
+  size_t max_pending_count = 0;
+  for (int round = 0; round < 25; ++round) {
+    for (int index = 0; index < 40; ++index) append_event({.payload = std::string(kKiB, 'x')});
+    simulator.run_for(20ms);
+    process.pause();
+    simulator.run_for(180ms);
+    process.resume();
+    max_pending_count = std::max<size_t>(max_pending_count, std::ranges::count_if(results, std::logical_not()));
+  }
+  EXPECT_LE(max_pending_count, 80);
+}
+
 TEST_F(StoryWriterTest, SendsOnlyAppendsToALeaderThatStaysSlow) {
   commit_delay = 400ms;
   const auto count_requests_of_appends = [this](uint64_t append_count) {
