@@ -64,3 +64,30 @@ The last three were not kept. With an earlier form of the model, in which the ev
 | The machine's share includes stolen time when a keeper chooses whether writers send together | A unit test with the figures of a real keeper |
 | A leader that loses over 10% of its CPU time announces a longer timeout, up to 500 ms at 40% | In the simulator, 240 stalls of 200-400 ms at 40% cause no epoch. A kill still takes under 45 ms. **A pause or a power loss of such a machine now takes up to 300 ms longer** |
 | A leader's own stall does not count as the duration of its sync | Without it, 5 of those 12 seeds had handovers |
+| After a slow reply of etcd, a client hedges after 1.5 times that latency, at most 500 ms | A request of 400 ms reached a simulated member once instead of four times. It came after the runs below |
+
+## On real machines
+
+[Four runs at full size](where-the-time-goes.md#after-relieving-slow-machines) compare these changes with their absence and with 0.4.0. They agree with the model's direction, but its halving of late events is not confirmed.
+One of them added three changes, which were not kept:
+
+| Change | Result |
+|---|---|
+| Marks only from 0.4 cores, and one move a second for a small excess | No gain. The slowest tenth of the leaders lost 0.53 cores |
+| If the machine is the bottleneck, the tick's selector predicts the square root of the work's rise | At 300,000 events/s, 22 of 81 keepers had a shorter tick instead of 11, and the median fell by about 2 ms to that of 0.4.0. One run cannot tell that from noise. This is the lead for the remaining difference |
+
+## The second wave
+
+A leader that drops a silent follower fences its partition for as long as the activation takes. **Postponing that was built and rejected.** A leader whose claim took over 100 ms left the epoch unfenced, and tried again
+after a random delay, until 6 s of silence. In the simulator, with transactions of 400 ms, no freeze then exceeded 100 ms. But a partition survives the loss of its leader only once the follower is dropped,
+and the manual promises that after 2 s.
+
+So only etcd's load was lowered, by fewer handoffs and hedges. A full remedy would let the leader tell its remaining follower, without etcd, that the other no longer counts. That changes the fence's quorum.
+
+## Starved clients
+
+The [congestion window](flow-control.md) shrinks while a request takes 100 ms longer than its commits explain. That included the time for which the reply waited for the client. On a machine that is stopped most of the time, the window
+fell to 4 KiB, which is four events per round trip, and the writer fell behind until the machine recovered. 0.4.0 has the same rule.
+
+The writer now subtracts the reply's delay, which follows from the keeper's time in the reply. In the simulator, a process that runs for 20 of every 200 ms and appends 200 events/s had 831 pending events after 5 s, and now has at most 80.
+Delays on the way to the keeper still count, also those in the client's own machine. **This was not measured on real machines.** The window no longer reacts to a queue on the way back, where requests do not travel.

@@ -102,6 +102,29 @@ One of those fixes, the replacement of slow keepers' marks, probably caused the 
 **What stands in the way:** the machines' tunnel and hosts allow no p99 of 50 ms, as the skeleton shows. Within that, the order of work is the leaders on slow machines, the false failovers,
 and the hot story's readers, each of which decodes 200,000 events/s from 13 shards on two shared cores.
 
+## After relieving slow machines
+
+Question 4 had four runs on 256 other machines, in this order. The three of the new code are one build with switches for [the changes](slow-machines.md), which did not include the later ones to etcd's hedges
+and the writer's window. A fifth run, the first with the changes, never started: creating its 20,000 stories took 16 s, and its setup allowed 12. Earlier runs had needed less, and the cause is unknown.
+No run had a violation or a failed append. Times are of the 30 steady seconds, in ms.
+
+| Run | Stolen cores per keeper | Without the hot story: p50; p99 | Median quiet client host: p99 of acknowledgements; of time-to-final | Slowest tenth of the leaders: append p99; stolen cores | Epochs in the campaign's 50 s; keepers deposed | Hot shards |
+|---|---|---|---|---|---|---|
+| 0.4.0, without zones | 0.20 | 43; 328 | 111; 176 | 170; 0.25 | 1; 1 | 15 |
+| **With the changes** | 0.14 | 38; 211 | 94; 130 | 100; 0.15 | 0; 0 | 14 |
+| With them and three rejected ones | 0.22 | 40; 270 | 104; 150 | 166; 0.53 | 4; 1 | 14 |
+| Without them | 0.23 | 43; 252 | 129; 145 | 242; 0.41 | 10; 3 | 14 |
+
+**Both runs with the changes are faster than 0.4.0, and deposed no more keepers. But so was the p99 without them,** so the earlier regression did not recur on these machines, and one run each cannot give the size of the gain.
+The second run had the quietest hosts, and its keepers' figures lack the 27 of the zone that it later lost. A quiet client host is one that lost under 0.4 cores. The third run's deposed keeper led two partitions.
+
+- **At 300,000 events/s, the median is still higher than 0.4.0's:** 31.5 and 30.7 ms against 28.4. At the end of that phase, 85-93% of the keepers had the longest tick or were idle, against 42%.
+- **A zone's power loss** in the second run failed no append. The longest freeze was 977 ms. The acknowledgements' p99 was 0.7 to 1.3 s for six seconds, and then mostly 200 to 400 ms, with single seconds of up to 1.1 s.
+  It did not rise when the repair of merged files began, 30 s after the loss. The second wave of epochs again met transactions of 350-800 ms, and had the worst seconds. No run without the changes lost a zone on these machines.
+- **The longest acknowledgements, of 4.6 to 5.2 s in the first three runs, all came from one client host,** which lost 1.2-1.3 of its two cores. The median quiet host's longest took 300-840 ms. That host's
+  latency rose by about 0.5 s each second and then fell at once, which the [writer's window](slow-machines.md#starved-clients) explains. Between 9 and 16 of the 119 load hosts lost over 0.8 cores. Their median p99 was three times that of the others, so they weigh heavily on a whole run's p99.
+- **The hot story's p99 is again that of one reader,** whose host lost 0.5-1.0 cores: 3.4, 10.7 and 1.7 s in the first, second and fourth run, and 31 s after the zone's loss. In the third run it was 242 ms.
+
 ## False failovers on 12 keepers
 
 15% of the full load, on 42 two-core machines. A mistake in the commands stopped the servers before the readers had finished, so only the first run is verified, and a second run of df9060f8 did not start.
