@@ -64,7 +64,7 @@ The last three were not kept. With an earlier form of the model, in which the ev
 | The machine's share includes stolen time when a keeper chooses whether writers send together | A unit test with the figures of a real keeper |
 | A leader that loses over 10% of its CPU time announces a longer timeout, up to 500 ms at 40% | In the simulator, 240 stalls of 200-400 ms at 40% cause no epoch. A kill still takes under 45 ms. **A pause or a power loss of such a machine now takes up to 300 ms longer** |
 | A leader's own stall does not count as the duration of its sync | Without it, 5 of those 12 seeds had handovers |
-| After a slow reply of etcd, a client hedges after 1.5 times that latency, at most 500 ms | A request of 400 ms reached a simulated member once instead of four times. It came after the runs below |
+| After a slow reply of etcd, a client hedges after 1.5 times that latency, at most 500 ms | A request of 400 ms reached a simulated member once instead of four times. It came after the runs at full size |
 
 ## On real machines
 

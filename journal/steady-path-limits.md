@@ -46,7 +46,7 @@ Commit 7c9bac34 let a keeper with 1.4 times the threshold replace a marked one t
 - In 65 s without a fault, 18 and 10 replicas moved, against none with 0.4.0. By the planner's code, a keeper whose mark ends leads nothing, so it gets a partition from one that leads two, by a copy
   if it has no replica of it. Followers are then balanced again. Each copy adds epochs and load at the peak.
 
-The next attempt should return a keeper's own partition to it, and copy none while the cluster is busy. It should also give no marks before there is load. Only separate machines can evaluate that.
+The next attempt should return a keeper's own partition to it, and copy none while the cluster is busy. It should also give no marks before there is load. Only separate machines can evaluate that. [A later entry](slow-machines.md) has that attempt.
 
 ## Should writers send together?
 

@@ -1,4 +1,6 @@
 // Failovers while every transaction of the metadata store is slow, but succeeds.
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -55,6 +57,15 @@ TEST_F(SlowMetadataTest, AFastClaimAndASlowActivationNeedOneEpoch) {
   set_transaction_delay(4s);
   ASSERT_TRUE(wait_for_successor());
   EXPECT_EQ(get_record().last_claimed_epoch.value, epoch.value + 1);
+}
+
+// See journal/bugs/follower-removal-freezes.md.
+TEST_F(SlowMetadataTest, TheRemovalOfASilentFollowerFreezesNothing) {
+  set_transaction_delay(400ms);
+  get_machine(2).cut_power();
+  const Duration freeze = measure_freeze(5s);
+  ASSERT_EQ(get_record().epochs.back().members.size(), 2U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(freeze / 1ms, 100), "freeze");
 }
 
 }  // namespace
