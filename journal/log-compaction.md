@@ -24,6 +24,7 @@ It needs only their effect, and that of a published event is to raise its shard'
 - The copies go into files of their own. In the shared files they would again lie between fresh entries, and be rewritten every round.
 - A file is rewritten when over half of its event bytes are published, which bounds the copying, or when one of its shards has ended.
 - The first version started at an age of 90 s. A recycled file keeps its previous content for another round, which adds up to 306 s, and the manual promises 5 minutes. It starts at 75 s.
+- A small last file is extended instead of followed by another. At first that also applied to a file at its size limit, which is low if little of the reserve is free, so each rewrite added one entry. A test that took 22 s instead of 0.3 s showed it.
 
 `separate_late_event`, `LogRelocation` and the claims' `prepare_entry` are deleted. While a snapshot cannot be trimmed, the leader logs one a minute, instead of up to two.
 

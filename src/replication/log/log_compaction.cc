@@ -56,7 +56,7 @@ void LogCompaction::start_next_job() {
       std::min(store.get_recorded_commit_index(state_.applied_index), store.find_first_missing());
   const std::optional<Timestamp> clock = store.find_clock(next_index);
   if (next_index >= max_end_index || !clock || *clock > state_.applied_clock - get_max_age()) return;
-  const bool extends_last_run = !runs_.empty() && runs_.back().size_bytes < kMaxExtendedRunBytes &&
+  const bool extends_last_run = !runs_.empty() && runs_.back().size_bytes < std::min(kMaxExtendedRunBytes, get_max_run_bytes() / 2) &&
                                 next_index - runs_.back().first_index < kMaxRunEntryCount / 2;
   // At least one new entry guarantees progress.
   start_job(extends_last_run ? runs_.back().first_index : next_index, next_index + 1, max_end_index);
@@ -97,9 +97,12 @@ void LogCompaction::compact_entries(const Result<std::vector<LogEntry>>& entries
 }
 
 // The file exists before any other is erased, so it must be a small part of the disk reserve.
+uint64_t LogCompaction::get_max_run_bytes() const {
+  return std::clamp(state_.context.disk_reserve.free_bytes / 8, kMinRunBytes, kMaxRunBytes);
+}
+
 bool LogCompaction::is_job_full() const {
-  return job_->entries.size() >= kMaxRunEntryCount ||
-         job_->run.size_bytes >= std::clamp(state_.context.disk_reserve.free_bytes / 8, kMinRunBytes, kMaxRunBytes);
+  return job_->entries.size() >= kMaxRunEntryCount || job_->run.size_bytes >= get_max_run_bytes();
 }
 
 // While the mergers lag, a compaction would only copy their backlog. So would one of mostly open events, which is

@@ -50,6 +50,7 @@ class LogCompaction {
   void start_job(LogIndex first_index, LogIndex required_end_index, LogIndex max_end_index);
   void read_next_entries();
   void compact_entries(const Result<std::vector<LogEntry>>& entries);
+  uint64_t get_max_run_bytes() const;
   bool is_job_full() const;
   bool should_postpone_job() const;
   void write_file();
