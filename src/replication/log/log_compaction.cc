@@ -56,7 +56,8 @@ void LogCompaction::start_next_job() {
       std::min(store.get_recorded_commit_index(state_.applied_index), store.find_first_missing());
   const std::optional<Timestamp> clock = store.find_clock(next_index);
   if (next_index >= max_end_index || !clock || *clock > state_.applied_clock - get_max_age()) return;
-  const bool extends_last_run = !runs_.empty() && runs_.back().size_bytes < std::min(kMaxExtendedRunBytes, get_max_run_bytes() / 2) &&
+  const bool extends_last_run = !runs_.empty() &&
+                                runs_.back().size_bytes < std::min(kMaxExtendedRunBytes, get_max_run_bytes() / 2) &&
                                 next_index - runs_.back().first_index < kMaxRunEntryCount / 2;
   // At least one new entry guarantees progress.
   start_job(extends_last_run ? runs_.back().first_index : next_index, next_index + 1, max_end_index);
