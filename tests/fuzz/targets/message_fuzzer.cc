@@ -22,7 +22,7 @@ bool check_message(std::string_view bytes) {
 std::string generate_seed(ValueGenerator& generator) {
   return boost::mp11::mp_with_index<kTypeCount>(generator.draw_integer(0, kTypeCount - 1), [&](auto index) {
     const TypeIndex type_index = index;
-    return std::string(reinterpret_cast<const char*>(&type_index), sizeof(type_index)) +
+    return std::string(view_bytes(type_index)) +
            serialize(generator.draw_value<boost::mp11::mp_at<SchemaTypes, decltype(index)>>());
   });
 }
