@@ -20,7 +20,7 @@ Retention removes a chain's early steps, so the search must work without step 0.
 A free id does not prove that no step had it. Checking after the append would leave invalid steps that become valid when their evidence
 expires, so the keeper checks it before storing (`required_ids_from`). That is the only change to a server.
 
-A conditional take could be an intent and a confirmation, which spares readers the check. Rivals could then supersede each other's intents
+A conditional take could be an intent and a confirmation, which spares readers the check. Competing takes could then supersede each other's intents
 forever, so it is one step that every client evaluates. A check before the append keeps most stale calls out of the story.
 
 A long claim's finish is found only while its predecessor is retained. Repeating the finish would store two results, and a crash could

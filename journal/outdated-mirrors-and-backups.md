@@ -22,7 +22,7 @@ The other extents are sound: a permanent pack is never replaced, and the tables 
 ## Rebuilding a lost manifest
 
 `accept-loss` chose among the packs of the range by their tables, so the lowest file id won. It could publish a rejected, damaged pack or a replaced temporary one,
-and it omitted a pack of which only the table was damaged. It now prefers permanent packs, reads each selected pack that has a rival, and takes a damaged table from the summary.
+and it omitted a pack of which only the table was damaged. It now prefers permanent packs, reads each selected pack that has an alternative, and takes a damaged table from the summary.
 The collector's last proof also preceded its wait for the mirror by up to three minutes, in which a rebuild could select the pack. It now follows all waits.
 
 `accept-loss --object` at first succeeded during an outage of the archive, without having checked the object or given it up. It now fails with `UNAVAILABLE`.
@@ -35,7 +35,7 @@ An absence can be found only by looking, so no check has a constant cost.
 |---|---|---|
 | Check a rotating share | Constant | A backup can succeed and be unrestorable |
 | Read each subtree index, and compare it with a listing | 650 | Correct |
-| Compare the listing's count and size with the subtree's | 21 | A rejected rival has the size of the pack, and hides its loss |
+| Compare the listing's count and size with the subtree's | 21 | A rejected alternative has the size of the pack, and hides its loss |
 | **Compare a sum of the hashes of keys and sizes, and read an index only if it differs** | 21 | Chosen |
 
 This is the one exception to "work follows the request". For the lab it is 110,000 listings per backup and year of history (calculated), against

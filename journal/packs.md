@@ -28,9 +28,9 @@ no grace period, no read, unchecked sources, "not in the catalog" as proof, the 
 Two rules came from counterexamples:
 
 - **The proof examines a pack's end.** A copy used to be obsolete once its *first* source was gone. But a pack must be publishable after its first sources have
-  expired, or the oldest range of a story with a retention could never be packed: it expires every minute, and the grace period is two. Then this happens: a rival
+  expired, or the oldest range of a story with a retention could never be packed: it expires every minute, and the grace period is two. Then this happens: an alternative
   replaces the first source, the collector deletes the pack, the first source expires, and the paused owner publishes the deleted pack.
-- **An abandonment cancels every unpublished pack.** `accept-loss` expands a manifest, after which a rejected and deleted rival of that manifest finds its sources again.
+- **An abandonment cancels every unpublished pack.** `accept-loss` expands a manifest, after which a rejected and deleted alternative of that manifest finds its sources again.
 
 ## Where the implementation differs from the first design
 

@@ -50,7 +50,7 @@ def test_deleted_story_stays_expired_after_its_name_is_reused(shared_cluster):
     timestamp = run("append", "reused/story", "old").record["timestamp"]
     run("story", "delete", "reused/story")
     assert run("story", "list", "reused").records == []
-    assert get_error(shared_cluster, "append", "reused/story", "straggler") == "NOT_FOUND"
+    assert get_error(shared_cluster, "append", "reused/story", "late") == "NOT_FOUND"
     assert get_error(shared_cluster, "replay", "reused/story") == "EXPIRED"
 
     run("story", "create", "reused/story")

@@ -32,11 +32,11 @@ def hold_leases(cluster):
 
     def attempt_takeovers(story):
         while not is_stopped.wait(0.2):
-            assert not story.claim("job", "rival", lease=LEASE_SECONDS, timeout=RECOVERY_TIMEOUT_SECONDS).won
+            assert not story.claim("job", "second-owner", lease=LEASE_SECONDS, timeout=RECOVERY_TIMEOUT_SECONDS).won
 
     with (
         storylog.connect(cluster.endpoint) as owner,
-        storylog.connect(cluster.endpoint) as rival,
+        storylog.connect(cluster.endpoint) as second_client,
         ThreadPoolExecutor(2 * len(CLAIM_STORIES)) as executor,
     ):
         tasks = []
@@ -44,7 +44,7 @@ def hold_leases(cluster):
             for path in CLAIM_STORIES:
                 claim = owner.story(path).claim("job", "owner", lease=LEASE_SECONDS, timeout=RECOVERY_TIMEOUT_SECONDS)
                 tasks.append(executor.submit(run_job, owner.story(path), claim))
-                tasks.append(executor.submit(attempt_takeovers, rival.story(path)))
+                tasks.append(executor.submit(attempt_takeovers, second_client.story(path)))
             yield
         finally:
             is_stopped.set()

@@ -177,14 +177,14 @@ std::vector<Extent> list_overlapping_extents(StoryId story, const CatalogRecord&
   return overlapping;
 }
 
-// Mergers delete a merged file only after the publication of its replacement. `rivals` overlap `pack`.
-bool was_published(const Extent& pack, const std::vector<Extent>& rivals, const CatalogRecord& previous,
+// Mergers delete a merged file only after the publication of its replacement. `alternatives` overlap `pack`.
+bool was_published(const Extent& pack, const std::vector<Extent>& alternatives, const CatalogRecord& previous,
                    const StoredFiles& files) {
   const auto is_present = [&](DiskId disk) { return files.merger_disks.contains(disk); };
   return std::ranges::any_of(previous.extents, [&](const Extent& source) {
     return is_overlapping(source, pack) && source.holders.size() > 1 && is_missing(files, source) &&
            std::ranges::all_of(source.holders, is_present) &&
-           std::ranges::none_of(rivals, std::bind_front(is_overlapping, source));
+           std::ranges::none_of(alternatives, std::bind_front(is_overlapping, source));
   });
 }
 
@@ -200,11 +200,11 @@ std::vector<Extent> list_unconfirmed_packs(StoryId story, const CatalogRecord& p
   if (packs.empty()) return packs;
   const std::vector<Extent> overlapping = list_overlapping_extents(story, previous, files);
   std::erase_if(packs, [&](const Extent& pack) {
-    std::vector<Extent> rivals;
-    std::ranges::copy_if(overlapping, std::back_inserter(rivals),
+    std::vector<Extent> alternatives;
+    std::ranges::copy_if(overlapping, std::back_inserter(alternatives),
                          [&](const Extent& other) { return other.file != pack.file && is_overlapping(other, pack); });
     const bool keepers_may_have_events = logs != LogState::kLost && pack.end > previous.merged_through;
-    return (rivals.empty() && !keepers_may_have_events) || was_published(pack, rivals, previous, files);
+    return (alternatives.empty() && !keepers_may_have_events) || was_published(pack, alternatives, previous, files);
   });
   return packs;
 }

@@ -40,7 +40,7 @@ bool is_overlapping(const Extent& first, const Extent& second) {
 }
 
 // Returns whether another candidate could take the place of `extent`.
-bool has_rival(const Extent& extent, const std::vector<Extent>& candidates) {
+bool has_alternative(const Extent& extent, const std::vector<Extent>& candidates) {
   return std::ranges::any_of(candidates, [&](const Extent& other) {
     return other.level <= extent.level && other.file != extent.file && is_overlapping(other, extent);
   });
@@ -68,7 +68,7 @@ Result<std::vector<Extent>> select_extents(ObjectStore& store, StoryId story, co
     std::vector<Extent> extents = rebuild_catalog_record(story, range, files, LogState::kLost, {}).extents;
     const size_t damaged_count = files.damaged_copy_counts.size();
     for (const Extent& extent : extents) {
-      if (!extent.file || !has_rival(extent, candidates) || !verified_files.insert(extent.file).second) continue;
+      if (!extent.file || !has_alternative(extent, candidates) || !verified_files.insert(extent.file).second) continue;
       const Result<bool> is_intact = is_archived_file_intact(store, extent);
       if (!is_intact) return is_intact.error();
       if (!*is_intact) files.damaged_copy_counts[extent.file] = files.copy_counts.at(extent.file);

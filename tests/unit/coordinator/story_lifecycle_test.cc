@@ -144,7 +144,7 @@ TEST_F(StoryLifecycleTest, OnlyExplicitCreationReusesDeletedName) {
   const Timestamp timestamp = *append_event("lab/sweep", "old");
   const StoryId old_story = read_story_record("lab/sweep").story.id;
   ASSERT_THAT(delete_story("lab/sweep"), Succeeds());
-  EXPECT_THAT(append_event("lab/sweep", "straggler"), FailsWith(ErrorCode::kNotFound));
+  EXPECT_THAT(append_event("lab/sweep", "late"), FailsWith(ErrorCode::kNotFound));
   EXPECT_THAT(replay_operation_ids("lab/sweep"), FailsWith(ErrorCode::kExpired));
 
   ASSERT_THAT(call_coordinator(CreateStoryRequest{"lab/sweep"}), Succeeds());

@@ -370,13 +370,13 @@ TEST_F(PackArchiveTest, BackupCopiesAgainWhateverTheLocationHasLostOfAReusedSubt
   }
 }
 
-TEST_F(PackArchiveTest, StoredRivalOfTheSameSizeDoesNotHideALostPack) {
+TEST_F(PackArchiveTest, StoredAlternativeOfTheSameSizeDoesNotHideALostPack) {
   extend_history(16);
   make_backup();
   const auto stored = stored_objects_.upper_bound("objects/" + make_archive_key(packs_[5]));
-  Extent rival = packs_[5];
-  rival.file = {++file_count_};
-  stored_objects_.emplace("objects/" + make_archive_key(rival) + stored->first.substr(stored->first.rfind('.')),
+  Extent alternative = packs_[5];
+  alternative.file = {++file_count_};
+  stored_objects_.emplace("objects/" + make_archive_key(alternative) + stored->first.substr(stored->first.rfind('.')),
                           stored->second);
   EXPECT_EQ(make_backup().copied_object_count, 0);
   stored_objects_.erase(stored);

@@ -73,12 +73,12 @@ class LostManifestSegment : public ArchiveCluster {
   }
 
   // Stores the content of `pack` again, as an owner that has lost the race for its publication.
-  Extent store_rival(const Extent& pack, uint64_t file, uint8_t generation = kPermanentGeneration) {
+  Extent store_alternative(const Extent& pack, uint64_t file, uint8_t generation = kPermanentGeneration) {
     const std::string bytes(get_section(objects_.at(make_archive_key(pack)), pack.bytes));
     std::vector<EncodedSegment> segments = {*verify_segment(bytes, layout_.story.id, pack)};
-    const EncodedUpload rival = encode_pack(layout_.story, {&pack, 1}, std::move(segments), generation, {file});
-    EXPECT_TRUE(write_upload(store_, rival));
-    return rival.get_first_extent();
+    const EncodedUpload alternative = encode_pack(layout_.story, {&pack, 1}, std::move(segments), generation, {file});
+    EXPECT_TRUE(write_upload(store_, alternative));
+    return alternative.get_first_extent();
   }
 
   std::vector<Timestamp> timestamps_;
@@ -175,12 +175,12 @@ TEST_F(LostManifestSegment, StatusNoLongerListsARebuiltManifest) {
   wait_for_problems(testing::Not(lists_loss));
 }
 
-TEST_F(LostManifestSegment, ARebuiltManifestHasNoDamagedOrTemporaryRivalOfAnIntactPack) {
+TEST_F(LostManifestSegment, ARebuiltManifestHasNoDamagedOrTemporaryAlternativeToAnIntactPack) {
   archive_segments(3);
   const std::vector<Extent> packs = get_catalog_record().extents;
   archive_segments(kManifestFanOut);
-  objects_.at(make_archive_key(store_rival(packs.at(0), 1))).front() ^= 1;
-  store_rival(packs.at(1), 2, /*generation=*/1);
+  objects_.at(make_archive_key(store_alternative(packs.at(0), 1))).front() ^= 1;
+  store_alternative(packs.at(1), 2, /*generation=*/1);
   objects_.at(make_archive_key(packs.at(2))).back() ^= 1;  // Only its table is damaged.
   lose_manifest(1);
   accept_loss();
