@@ -34,6 +34,11 @@ struct PackSize {
     return rules.retention && first_event_time < end && end - first_event_time >= *rules.retention / 4;
   }
 
+  // The next source of an idle story can end long after the earlier ones.
+  bool would_exceed_span(const Extent& next, const PackRules& rules) const {
+    return rules.retention && first_event_time < next.end && next.end - first_event_time > *rules.retention / 4;
+  }
+
   bool is_permanent(const PackRules& rules) const {
     return size_bytes >= rules.permanent_bytes || index_bytes >= kPermanentIndexBytes || is_long(rules);
   }
@@ -81,12 +86,14 @@ class PackPlanner {
     if (!is_unpacked(first) || (head.end > due_through && !is_urgent(head, rules_.urgent_range))) return;
     PackSize size;
     size_t end = first;
+    bool is_closed = false;
     do {
       size.add_source(extents_[end++]);
-    } while (end < extents_.size() && !size.is_full(rules_) && is_unpacked(end) &&
+      is_closed = end < extents_.size() && size.would_exceed_span(extents_[end], rules_);
+    } while (end < extents_.size() && !is_closed && !size.is_full(rules_) && is_unpacked(end) &&
              extents_[end].is_lost == head.is_lost && extents_[end].is_archived() == head.is_archived() &&
              (head.is_archived() || extents_[end].end <= rules_.lookahead_through));
-    add_plan(first, end, head.is_lost || size.is_permanent(rules_) ? kPermanentGeneration : 1);
+    add_plan(first, end, head.is_lost || is_closed || size.is_permanent(rules_) ? kPermanentGeneration : 1);
   }
 
   void plan_permanent_packs() {
@@ -98,7 +105,8 @@ class PackPlanner {
       }
       size.add_source(extents_[index]);
       // Nothing can join these packs any more, and they would keep the later ones out of the manifests.
-      const bool is_closed = index + 1 < extents_.size() && extents_[index + 1].is_permanent();
+      const bool is_closed = index + 1 < extents_.size() && (extents_[index + 1].is_permanent() ||
+                                                             size.would_exceed_span(extents_[index + 1], rules_));
       if (!is_closed && !size.is_permanent(rules_) && size.source_count < kMaxSourceCount) continue;
       add_plan(index + 1 - size.source_count, index + 1, kPermanentGeneration);
       size = {};

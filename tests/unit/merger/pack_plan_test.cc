@@ -91,6 +91,24 @@ TEST_F(PackPlanTest, APackSpansAboutAQuarterOfTheRetention) {
   EXPECT_THAT(list_generations(), ElementsAre(255, 255, 1));
 }
 
+TEST_F(PackPlanTest, AnIdlePeriodDoesNotExtendAPackBeyondAQuarterOfTheRetention) {
+  rules_.retention = 400ns;
+  for (const bool packs_each_segment : {false, true}) {
+    record_ = {};
+    for (int count = 0; count < 2; ++count) {
+      append_segment();
+      if (packs_each_segment) publish_all_plans();
+    }
+    Extent after_idle_period = make_merged_extent(20, 390, ++last_file_);
+    after_idle_period.empty_through = make_timestamp(380);
+    ASSERT_TRUE(append_extent(record_, after_idle_period));
+    publish_all_plans();
+    ASSERT_EQ(record_.extents.size(), 2) << "packs_each_segment=" << packs_each_segment;
+    EXPECT_EQ(record_.extents[0].end, make_timestamp(20));
+    EXPECT_TRUE(record_.extents[0].is_permanent());
+  }
+}
+
 TEST_F(PackPlanTest, ALargeIndexMakesAPackPermanent) {
   append_segment();
   record_.extents[0].index_size_bytes = 256 * kKiB;
