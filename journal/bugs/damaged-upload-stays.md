@@ -10,13 +10,17 @@ The range was merged again, so no event was lost, but the remains stayed in the 
 **Fix.** The collector takes the entries of such an object from its summary, and applies the usual proof. In one pass of 64 it also lists the summaries, if the archive is small enough for one listing.
 It deletes a damaged summary whose object is missing.
 
-**Open.** If both the table and the summary are unreadable, nothing names the object's stories, and it stays. That was the case on 92287e4c, and in one of the three seeds, so a change that shifts the random draws can make
-the test fail again. Such an object can be live and readable, because reads do not need the table and the first releases wrote no summaries.
+If both the table and the summary are unreadable, nothing names the object's stories. That was the case on 92287e4c, and in one of the three seeds. Such an object can be live and
+readable, because reads do not need the table and the first releases wrote no summaries. The collector deletes it if two passes that are 30 grace periods apart find it in that state,
+and one listing of the whole catalog then has neither the object nor a manifest of an earlier release, which could list it.
+
+That option was first rejected, because an absence is weaker evidence than the collector accepts elsewhere. But it has two parts that are each final: an object that is damaged for
+so long fails the verification of any upload, and a recovery cannot publish an object whose entries nothing lists. A record that cannot be decoded prevents the deletion.
 
 | Option | Why not |
 |---|---|
 | The uploader deletes an upload that fails its verification | The power loss can end the uploader too |
 | Delete it after some time | That can delete live events |
-| Delete it if no catalog record names it | It reads the records of all stories, and an absence is weaker evidence than the collector accepts elsewhere, for example during a recovery. It would free only the uploads of one grace period per power loss |
+| The uploader keeps the entries on its disk | One more fsync, on a disk that may be full, and nothing for the objects of earlier releases |
 
-**Tests.** `PackMigration.CollectsUnpublishedObjectsThatAreTruncatedOrMissing` and `KeepsALiveObjectWhoseTableIsDamaged`. `CollectsATruncatedUnpublishedObjectWithoutASummary` is expected to fail.
+**Tests.** `PackMigration.CollectsUnpublishedObjectsThatAreTruncatedOrMissing`, `KeepsALiveObjectWhoseTableIsDamaged`, `CollectsATruncatedUnpublishedObjectWithoutASummary` and `KeepsLiveObjectsWithoutATableOrSummary`.

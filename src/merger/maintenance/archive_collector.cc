@@ -5,6 +5,7 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
+#include "merger/catalog/unreferenced_files.h"
 #include "runtime/concurrent_loop.h"
 
 namespace storylog {
@@ -53,6 +54,7 @@ ArchiveCollector::ArchiveCollector(Tiers& tiers, PackRequester& requester)
 }
 
 void ArchiveCollector::schedule_pass() {
+  if (!unidentified_objects_.empty()) collect_unidentified_objects();
   timer_->start(tiers_.options.collect_interval, [this] {
     if (estimated_file_count_ && *estimated_file_count_ <= kMaxFileCountPerTree) return collect_tree();
     if (estimated_file_count_) {
@@ -107,6 +109,7 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
   const auto on_read = [=, this](const Result<SegmentFileTable>& table) {
     if (!table && table.error().code == ErrorCode::kDataLoss) return collect_damaged_object(object, on_done);
     if (!table || table->entries.empty()) return pause_pass(on_done);
+    unidentified_times_.erase(object.file);
     const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
       if (is_obsolete && !*is_obsolete) requester_.request_packs(table->entries);
       if (!is_obsolete || !*is_obsolete) return keep_object(object, on_done);
@@ -121,15 +124,16 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
 }
 
 // A power loss of the archive can truncate or drop an upload that was never published, and that no scrub finds.
-// Without a readable summary, nothing proves `object` obsolete, and its segments may be live and readable.
 void ArchiveCollector::collect_damaged_object(const ArchiveObject& object, const Task& on_done) {
   const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
     if (is_obsolete && *is_obsolete) schedule_deletion(object);
     pause_pass(on_done);
   };
   const auto on_read = [=, this](const Result<FileSummary>& summary) {
-    if (!summary && summary.error().code == ErrorCode::kDataLoss && object.size_bytes == 0)
-      tiers_.archive.delete_derived_object(make_summary_key(object.file));
+    if (!summary && summary.error().code == ErrorCode::kDataLoss) {
+      if (object.size_bytes == 0) tiers_.archive.delete_derived_object(make_summary_key(object.file));
+      record_unidentified_object(object);
+    }
     if (!summary || summary->entries.empty()) return pause_pass(on_done);
     apply_expiry(tiers_, summary->entries,
                  [this, entries = summary->entries, on_checked](const Retentions& /*retentions*/) {
@@ -138,6 +142,30 @@ void ArchiveCollector::collect_damaged_object(const ArchiveObject& object, const
   };
   tiers_.archive.run_maintenance_job<FileSummary>(
       [file = object.file](ObjectStore& store) { return read_file_summary(store, file); }, on_read);
+}
+
+// The delay outlasts a transient error, and the publication of an upload that was confirmed before its damage.
+void ArchiveCollector::record_unidentified_object(const ArchiveObject& object) {
+  constexpr int kGracePeriodCount = 30;
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  const auto first_time = unidentified_times_.try_emplace(object.file, now).first;
+  if (now - first_time->second < kGracePeriodCount * tiers_.options.archive_grace) return;
+  unidentified_times_.erase(first_time);
+  unidentified_objects_.push_back(object);
+}
+
+// Nothing names the stories of these objects, whose segments may be live and readable, so this reads the whole catalog.
+void ArchiveCollector::collect_unidentified_objects() {
+  const auto on_listed = [this, objects = std::exchange(unidentified_objects_, {})](const Result<KeyListing>& catalog) {
+    std::set<SegmentFileId> files;
+    for (const ArchiveObject& object : objects) files.insert(object.file);
+    const Result<std::set<SegmentFileId>> unreferenced =
+        catalog ? select_unreferenced_files(*catalog, std::move(files)) : catalog.error();
+    for (const ArchiveObject& object : objects) {
+      if (unreferenced && unreferenced->contains(object.file)) schedule_deletion(object);
+    }
+  };
+  tiers_.metadata.list_keys("catalog/", on_listed);
 }
 
 void ArchiveCollector::collect_lost_file(SegmentFileId file) {

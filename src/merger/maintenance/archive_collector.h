@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 
@@ -15,6 +16,7 @@ namespace storylog {
 //
 // Invariant: it removes an entry only on evidence that is final: expiry, or a catalog record that was read after the
 // object was listed and has another file for the range. A segment that may still be published is kept.
+// An object without a readable table or summary can never be published, so it is obsolete once no record refers to it.
 // The archive's mirror has that evidence before the entry is gone.
 class ArchiveCollector {
  public:
@@ -32,6 +34,8 @@ class ArchiveCollector {
   void collect_file(const ArchiveObject& listed, const Task& on_done);
   void collect_object(const ArchiveObject& object, const Task& on_done);
   void collect_damaged_object(const ArchiveObject& object, const Task& on_done);
+  void record_unidentified_object(const ArchiveObject& object);
+  void collect_unidentified_objects();
   void schedule_deletion(const ArchiveObject& object);
   void keep_object(const ArchiveObject& object, const Task& on_done);
   void pause_pass(const Task& on_done);
@@ -41,6 +45,9 @@ class ArchiveCollector {
   std::optional<size_t> estimated_file_count_;  // Of the whole archive.
   uint64_t tree_pass_count_ = 0;
   std::set<std::string> obsolete_keys_;  // Of the objects whose deletion waits for the mirror.
+  // When a pass first found each object without a readable table or summary.
+  std::map<SegmentFileId, MonotonicTime> unidentified_times_;
+  Objects unidentified_objects_;  // The catalog is searched for them after this pass.
   std::unique_ptr<Timer> timer_;
 };
 

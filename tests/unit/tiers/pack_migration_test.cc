@@ -1,6 +1,4 @@
 // The shared objects, manifests and upload copies of earlier releases become packs.
-#include <gtest/gtest-spi.h>
-
 #include "archive_reader/archive_replay.h"
 #include "client/admin_operations.h"
 #include "core/coverage.h"
@@ -226,15 +224,30 @@ TEST_F(PackMigration, KeepsALiveObjectWhoseTableIsDamaged) {
   expect_all_events(Tier::kArchive);
 }
 
-// See journal/bugs/damaged-upload-stays.md.
 TEST_F(PackMigration, CollectsATruncatedUnpublishedObjectWithoutASummary) {
   const Extent extent = store_unpublished_object();
   objects_.at(make_archive_key(extent)).resize(3);
   ASSERT_EQ(objects_.erase(make_summary_key(extent)), 1);
   start_mergers();
-  ASSERT_TRUE(simulator_.run_until([&] { return count_old_objects() <= 1; }, 5min));
-  simulator_.run_for(20s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count_old_objects(), 0), "count_old_objects");
+  expect_complete_migration();
+}
+
+TEST_F(PackMigration, KeepsLiveObjectsWithoutATableOrSummary) {
+  options_.archive_after = 1h;
+  options_.migration_bytes_per_second = 1;
+  const std::array extents = {segments_[segments_.size() - 3], segments_.back()};  // In a manifest, and in the record.
+  for (const Extent& extent : extents) {
+    objects_.at(make_archive_key(extent)).pop_back();
+    ASSERT_EQ(objects_.erase(make_summary_key(extent)), 1);
+  }
+  for (const bool has_manifests : {true, false}) {
+    if (!has_manifests) write_record(segments_);
+    start_mergers();
+    simulator_.run_for(2min);
+    expect_all_events(Tier::kArchive);
+    stop_mergers();
+    for (const Extent& extent : extents) EXPECT_TRUE(objects_.contains(make_archive_key(extent)));
+  }
 }
 
 TEST_F(PackMigration, TheArchiveAloneIsReadableWheneverTheMigrationIsInterrupted) {
