@@ -36,3 +36,15 @@ A simulation wiped one of four mergers with 100 to 500 such files, under continu
 No run had a file that stayed behind. A repair needs four or five consecutive requests to etcd and one to a coordinator, and starts over after a failure, so the
 symptom is what a saturated etcd costs. Dividing the catalog's transaction after each conflict changed 1 of 24 runs, and was dropped.
 `Repair.FinishesWhileRequestsToEtcdAreSlowAndFail` keeps a bound.
+
+A second guess was that a repair's compare-and-swap starves beside an owner that publishes every 50 ms. With etcd's latency at 20, 100 and 300 ms, 900 to 1,200 extents were repaired within 15 s, so that was wrong too.
+
+The tail came from starting over: one failed read ended the publication, and the next attempt probed the catalog and copied the segments again. A move now repeats only
+its publication, up to six times. These are 40 simulations each, with 0.1-0.9 s of latency and 40% of the requests failing:
+
+| Seconds until no file lacked its second copy | Median | Maximum |
+|---|---|---|
+| No archive, before; after | 15; 15 | 100; 39 |
+| With an archive, whose packs also end that state, before; after | 26; 22 | 48; 42 |
+
+The campaign's 120 s were never reproduced. `Repair.PublishesItsFirstCopyAfterAFailedRequestToEtcd` is the test.

@@ -10,6 +10,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kFetchConcurrency = 8;
+constexpr int kMaxUpdateCount = 6;
 
 bool is_continuation(const SegmentIndex& previous, const std::optional<EncodedSegment>& segment) {
   return segment && segment->index.story == previous.story && segment->index.start == previous.end;
@@ -119,7 +120,19 @@ void SegmentMover::publish_copies(const SegmentFileTable& table, const Catalog::
     }
     return is_changed;
   };
-  tiers_.catalog.update_records(list_stories(table.entries), mutation, [this, callback](const CatalogRecords& records) {
+  update_catalog(list_stories(table.entries), mutation, {}, callback, kMaxUpdateCount);
+}
+
+// Starting the move over would cost several more requests to an etcd that is already failing, and leave an unused copy.
+void SegmentMover::update_catalog(const std::set<StoryId>& stories, const Catalog::Mutation& mutation,
+                                  const CatalogRecords& earlier_records, const Catalog::RecordsCallback& callback,
+                                  int remaining_count) {
+  tiers_.catalog.update_records(stories, mutation, [=, this](CatalogRecords records) {
+    std::set<StoryId> omitted_stories = stories;
+    std::erase_if(omitted_stories, [&](StoryId story) { return records.contains(story); });
+    records.insert(earlier_records.begin(), earlier_records.end());
+    if (!omitted_stories.empty() && remaining_count > 1)
+      return update_catalog(omitted_stories, mutation, records, callback, remaining_count - 1);
     has_publication_failed_ = records.empty();
     callback(records);
   });

@@ -32,6 +32,10 @@ class SegmentMover {
   void fetch_source(const std::shared_ptr<Operation>& operation, size_t index, const Task& on_done);
   void store_copies(const std::shared_ptr<Operation>& operation);
   void publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback);
+  // Repeats the update for the stories that it omits.
+  void update_catalog(const std::set<StoryId>& stories, const Catalog::Mutation& mutation,
+                      const CatalogRecords& earlier_records, const Catalog::RecordsCallback& callback,
+                      int remaining_count);
 
   Tiers& tiers_;
   std::unique_ptr<WorkerPool> copy_pool_;

@@ -183,7 +183,6 @@ TEST_F(Repair, ReadsEachSmallFileOnceForAllOfItsSegments) {
   expect_all_events();
 }
 
-// A failed request to etcd repeats its batch, and leaves an unpublished copy that needs a review too.
 TEST_F(Repair, FinishesWhileRequestsToEtcdAreSlowAndFail) {
   scenario_.has_archive = false;
   scenario_.merger_count = 4;
@@ -208,6 +207,24 @@ TEST_F(Repair, FinishesWhileRequestsToEtcdAreSlowAndFail) {
   }
   for (int round = 0; round < 60; ++round) run_load();
   for (const Extent& extent : get_catalog_record().extents) EXPECT_EQ(std::ranges::count(extent.holders, lost_disk), 0);
+}
+
+TEST_F(Repair, PublishesItsFirstCopyAfterAFailedRequestToEtcd) {
+  scenario_.merger_count = 2;
+  interleave_events();
+  const auto count_copies = [] { return get_coverage_counts().at("merger.move_stored"); };
+  const uint64_t initial_count = count_copies();
+  const Extent extent = get_catalog_record().extents.front();
+  SimulatedMachine& machine = list_holders().front()->machine;
+  machine.kill_processes();
+  machine.get_disk().wipe();
+  ASSERT_TRUE(simulator_.run_until([&] { return count_copies() > initial_count; }));
+  simulator_.get_metadata().get_faults() = {.latency = {200ms, 200ms}, .error_probability = 1};
+  simulator_.run_for(1s);
+  simulator_.get_metadata().get_faults() = {};
+  expect_repair();
+  EXPECT_NE(get_catalog_record().extents.front().file, extent.file);
+  EXPECT_EQ(count_copies(), initial_count + 1);
 }
 
 TEST_F(Repair, ScrubbingReplacesAFlippedBit) {
