@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
+#include <numeric>
 
 #include "core/secret_file.h"
 #include "metadata/etcd/etcd_watch.h"
@@ -13,16 +14,27 @@
 namespace storylog {
 namespace {
 
+constexpr int kMaxPageRetryCount = 3;  // After the first page, whose failure discards no work.
+
 Result<std::optional<KeyValue>> take_first_entry(Result<etcd::RangePage> page) {
   if (!page) return page.error();
   if (page->listing.entries.empty()) return std::nullopt;
   return std::move(page->listing.entries.front());
 }
 
+// Consecutive keys of a listing, whose pages are read one after another.
+struct ListingPart {
+  std::string end_key;  // Empty in the last part.
+  std::vector<KeyValue> entries;
+};
+
 // Each page of a listing shows a revision between the first page's and `result.revision`, and `changes` has every
 // change in that interval.
 struct PendingListing {
   std::string prefix;
+  Callback<KeyListing> callback;  // Empty once it has run.
+  std::vector<ListingPart> parts = {{}};
+  size_t finished_part_count = 0;
   KeyListing result;
   std::map<std::string, KeyChange> changes;  // The last one of each key.
 
@@ -35,6 +47,13 @@ struct PendingListing {
 
   KeyListing take_result() {
     std::vector<KeyValue>& entries = result.entries;
+    entries = std::move(parts.front().entries);
+    entries.reserve(std::transform_reduce(parts.begin() + 1, parts.end(), entries.size(), std::plus(),
+                                          [](const ListingPart& part) { return part.entries.size(); }));
+    for (size_t index = 1; index < parts.size(); ++index) {
+      std::vector<KeyValue> part_entries = std::move(parts[index].entries);
+      std::ranges::move(part_entries, std::back_inserter(entries));
+    }
     if (changes.empty()) return std::move(result);
     std::erase_if(entries, [this](const KeyValue& entry) { return changes.contains(entry.key); });
     const auto unchanged_count = std::ssize(entries);
@@ -48,7 +67,7 @@ struct PendingListing {
 
 // Returns whether the prefix has keys of every story.
 bool may_have_many_keys(std::string_view prefix) {
-  return prefix.empty() || prefix == kStoryPrefix || prefix == kStoryPathPrefix;
+  return prefix.empty() || prefix == kStoryPrefix || prefix == kStoryPathPrefix || prefix == "catalog/";
 }
 
 class EtcdStore final : public GuardedStore {
@@ -86,11 +105,7 @@ class EtcdStore final : public GuardedStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     const auto read_pages = [this, prefix, callback = std::move(callback)](const Result<json::object>& barrier) {
       if (!barrier) return callback(barrier.error());
-      const auto listing = std::make_shared<PendingListing>(PendingListing{prefix});
-      extend_listing(prefix, prefix, listing, [this, listing, callback](const Result<void>& result) {
-        listing_watches_.erase(listing.get());
-        callback(result ? Result<KeyListing>(listing->take_result()) : result.error());
-      });
+      extend_listing(std::make_shared<PendingListing>(PendingListing{prefix, callback}), 0, prefix, prefix, 0);
     };
     if (guard_) return guard_->send_reads({}, read_pages);
     // An expensive request would report an outage late.
@@ -154,19 +169,19 @@ class EtcdStore final : public GuardedStore {
     });
   }
 
-  // Reads the listing's keys from `first_key` on.
+  // Reads the keys of the listing's part from `first_key` on.
   //
   // etcd visits every key of a requested range, whatever the limit, so requesting the whole remainder each time would
   // take quadratic time. A page covers only `page_prefix`: the common prefix of the last full page, which is shortened
   // by one byte whenever it has no further keys.
-  void extend_listing(const std::string& page_prefix, const std::string& first_key,
-                      const std::shared_ptr<PendingListing>& listing, Callback<void> callback,
-                      int remaining_retry_count = 0) {
-    constexpr int kMaxPageRetryCount = 3;  // After the first page, whose failure discards no work.
-    const auto on_page = [=, this, callback = std::move(callback)](Result<etcd::RangePage> page) {
-      if (!page && remaining_retry_count == 0) return callback(page.error());
-      if (!page) return extend_listing(page_prefix, first_key, listing, callback, remaining_retry_count - 1);
-      if (!listing->result.revision) listing->result.revision = page->listing.revision;
+  void extend_listing(const std::shared_ptr<PendingListing>& listing, size_t part_index, const std::string& page_prefix,
+                      const std::string& first_key, int remaining_retry_count = kMaxPageRetryCount) {
+    const auto on_page = [=, this](Result<etcd::RangePage> page) {
+      if (!listing->callback) return;
+      if (!page && remaining_retry_count == 0) return finish_listing(*listing, page.error());
+      if (!page) return extend_listing(listing, part_index, page_prefix, first_key, remaining_retry_count - 1);
+      const bool is_first_page = !listing->result.revision;
+      if (is_first_page) listing->result.revision = page->listing.revision;
       std::vector<KeyValue>& entries = page->listing.entries;
       const std::string next_key = entries.empty() ? first_key : entries.back().key + '\0';
       std::string next_prefix = page_prefix.substr(0, page_prefix.size() - 1);
@@ -174,16 +189,44 @@ class EtcdStore final : public GuardedStore {
         const std::string& key = entries.front().key;
         next_prefix.assign(key.begin(), std::ranges::mismatch(key, entries.back().key).in1);
         watch_listing(listing);
+        if (is_first_page) divide_listing(listing, next_key);
       }
-      std::ranges::move(entries, std::back_inserter(listing->result.entries));
-      if (!page->has_more && page_prefix.size() == listing->prefix.size()) return callback({});
-      extend_listing(next_prefix, next_key, listing, callback, kMaxPageRetryCount);
+      ListingPart& part = listing->parts[part_index];
+      std::ranges::move(entries, std::back_inserter(part.entries));
+      const bool reaches_end =
+          part.end_key.empty() ? page_prefix.size() == listing->prefix.size() : part.end_key.starts_with(page_prefix);
+      if (page->has_more || !reaches_end) return extend_listing(listing, part_index, next_prefix, next_key);
+      if (++listing->finished_part_count == listing->parts.size()) finish_listing(*listing, listing->take_result());
     };
-    const bool is_expensive = may_have_many_keys(listing->prefix) || !listing->result.entries.empty();
-    read_page(codec_.encode_list_request(page_prefix, first_key, listing->result.revision), is_expensive, on_page);
+    const bool is_expensive = may_have_many_keys(listing->prefix) || listing->result.revision;
+    const std::string& end_key = listing->parts[part_index].end_key;
+    read_page(codec_.encode_list_request(page_prefix, first_key, listing->result.revision, end_key), is_expensive,
+              on_page);
+  }
+
+  // etcd encodes a page on one core, so a starting node reads the three keys of all stories concurrently. Nothing waits
+  // for the later, periodic listings.
+  void divide_listing(const std::shared_ptr<PendingListing>& listing, const std::string& next_key) {
+    constexpr Duration kStartDuration = 10min;
+    if (!listing->prefix.empty() || runtime_.get_monotonic_time() > start_time_ + kStartDuration) return;
+    for (const std::string_view boundary : {kStoryPrefix, kStoryPathPrefix}) {
+      if (boundary <= next_key) continue;
+      listing->parts.back().end_key = boundary;
+      listing->parts.emplace_back();
+    }
+    for (size_t index = 1; index < listing->parts.size(); ++index) {
+      const std::string& first_key = listing->parts[index - 1].end_key;
+      extend_listing(listing, index, first_key, first_key);
+    }
+  }
+
+  void finish_listing(PendingListing& listing, Result<KeyListing> result) {
+    listing_watches_.erase(&listing);
+    std::exchange(listing.callback, nullptr)(std::move(result));
   }
 
   Runtime& runtime_;
+  const MonotonicTime start_time_ = runtime_.get_monotonic_time();
   const std::unique_ptr<Network> tls_network_;
   Network& network_;
   etcd::MessageCodec codec_;

@@ -112,12 +112,13 @@ Result<std::string> decode_authentication_reply(const json::object& reply) try {
 
 json::object MessageCodec::encode_get_request(std::string_view key) const { return {{"key", encode_key(key)}}; }
 
-json::object MessageCodec::encode_list_request(std::string_view prefix, std::string_view first_key,
-                                               Revision revision) const {
-  return {{"key", encode_key(first_key)},
-          {"range_end", encode_prefix_end(prefix)},
-          {"revision", revision.value},
-          {"limit", kPageKeyCount}};
+json::object MessageCodec::encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision,
+                                               std::string_view end_key) const {
+  return {
+      {"key", encode_key(first_key)},
+      {"range_end", !end_key.empty() && end_key.starts_with(prefix) ? encode_key(end_key) : encode_prefix_end(prefix)},
+      {"revision", revision.value},
+      {"limit", kPageKeyCount}};
 }
 
 json::object MessageCodec::encode_transaction_request(const Transaction& transaction) const {

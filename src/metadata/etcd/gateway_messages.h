@@ -58,7 +58,9 @@ class MessageCodec {
 
   json::object encode_get_request(std::string_view key) const;
   // Requests one page of the keys with `prefix`, from `first_key` on. A zero `revision` means the current one.
-  json::object encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision) const;
+  // An `end_key` that has `prefix` excludes itself and all later keys.
+  json::object encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision,
+                                   std::string_view end_key = {}) const;
   json::object encode_transaction_request(const Transaction& transaction) const;
   // A range request that tests a member. A status request would need the root role since etcd 3.5. It fails if a
   // nonzero `revision` is compacted.

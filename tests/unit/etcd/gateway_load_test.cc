@@ -195,6 +195,30 @@ TEST_F(GatewayLoadTest, ListingVisitsEachKeyABoundedNumberOfTimes) {
   EXPECT_LT(member_.range_request_count, member_.keys.size() / 500);
 }
 
+TEST_F(GatewayLoadTest, OnlyAStartingNodeListsTheKeysOfTheStoriesConcurrently) {
+  constexpr int kPageCountPerPrefix = 40;
+  for (const std::string_view prefix : {"catalog/", "stories/", "story_paths/"}) {
+    for (int index = 0; index < 1000 * kPageCountPerPrefix; ++index)
+      member_.keys.insert(fmt::format("/storylog/{}{:016x}", prefix, member_process_.generate_random()));
+  }
+  for (const std::string_view key : {"a", "nodes/a", "stories", "stories/", "stories0", "story_paths/", "tokens/a"})
+    member_.keys.insert(fmt::format("/storylog/{}", key));
+  MetadataStore& store = start_client();
+  member_.range_delay = 1s;
+  const auto measure_listing = [&] {
+    const Timestamp start_time = simulator_.get_time();
+    std::optional<KeyListing> listing;
+    store.list_keys("", [&](Result<KeyListing> result) { listing = std::move(*result); });
+    EXPECT_TRUE(simulator_.run_until([&] { return listing.has_value(); }, 10min));
+    EXPECT_TRUE(std::ranges::equal(listing.value().entries, member_.keys, {},
+                                   [](const KeyValue& entry) { return "/storylog/" + entry.key; }));
+    return simulator_.get_time() - start_time;
+  };
+  const Duration first_duration = measure_listing();
+  simulator_.run_for(10min);
+  EXPECT_LT(2 * first_duration, measure_listing());
+}
+
 TEST_F(GatewayLoadTest, SlowPagesOfALargeListingAreNotRepeated) {
   for (uint64_t index = 0; index < 2500; ++index) member_.keys.insert(fmt::format("/storylog/stories/lab/{}", index));
   const auto count_requests = [this](Duration page_delay) {
