@@ -14,13 +14,14 @@ constexpr uint64_t kObjectOverheadBytes = 32 * kKiB;  // Bounds the number of sm
 constexpr uint64_t kMinChangeBytes = kMiB;            // Each offline command reads all changes after the last snapshot.
 constexpr size_t kMaxWaiterCount = 16'384;
 
-MirrorObject make_snapshot(const KeyListing& listing) {
+MirrorObject make_snapshot(KeyListing listing) {
   MirrorObject snapshot{.position = {.revision = listing.revision}, .is_verified = true};
-  for (const KeyValue& entry : listing.entries) {
+  for (KeyValue& entry : listing.entries) {
     if (classify_key(entry.key) == KeyClass::kTransient) continue;
-    snapshot.values.emplace_hint(snapshot.values.end(), entry.key, entry.value);
-    if (entry.key != kClusterKey) continue;
-    const Result<ClusterRecord> cluster = deserialize_versioned<ClusterRecord>(entry.value);
+    const auto& [key, value] =
+        *snapshot.values.emplace_hint(snapshot.values.end(), std::move(entry.key), std::move(entry.value));
+    if (key != kClusterKey) continue;
+    const Result<ClusterRecord> cluster = deserialize_versioned<ClusterRecord>(value);
     if (!cluster) continue;
     snapshot.position.generation = cluster->recoveries.size();
     snapshot.recovery = cluster->get_last_recovery();
@@ -41,10 +42,11 @@ bool is_earlier_state(const MirrorObject& copy, const MirrorObject& current) {
 
 // Gives `snapshot` the values that follow from `listing` and `changes`, which must lead from a revision before the
 // listing's to the snapshot's. Returns whether they differ from its own.
-bool correct_snapshot(MirrorObject& snapshot, const KeyListing& listing, const std::vector<MirrorObject>& changes) {
-  MirrorObject expected = make_snapshot(listing);
+bool correct_snapshot(MirrorObject& snapshot, KeyListing listing, const std::vector<MirrorObject>& changes) {
+  const Revision listed_revision = listing.revision;
+  MirrorObject expected = make_snapshot(std::move(listing));
   for (const MirrorObject& object : changes) {
-    if (object.position.revision > listing.revision) expected.apply_changes(object);
+    if (object.position.revision > listed_revision) expected.apply_changes(object);
   }
   snapshot.values.swap(expected.values);
   return snapshot.values != expected.values;
@@ -129,9 +131,9 @@ void MetadataMirror::replace_copy(MirrorObject snapshot) {
   for (const auto& [key, value] : pending_.values) on_value_(key, value);
 }
 
-void MetadataMirror::handle_listing(const KeyListing& listing) {
+void MetadataMirror::handle_listing(KeyListing listing) {
   has_read_store_ = true;
-  replace_copy(make_snapshot(listing));
+  replace_copy(make_snapshot(std::move(listing)));
 }
 
 void MetadataMirror::handle_changes(const std::vector<KeyChange>& changes) {
@@ -240,7 +242,7 @@ void MetadataMirror::write_snapshot_if_due() {
       [this, listing = std::move(listing), snapshot = last_snapshot_,
        later_changes = std::exchange(later_changes_, {})] {
         for (const MirrorObject& changes : later_changes) snapshot->apply_changes(changes);
-        if (listing && correct_snapshot(*snapshot, *listing, later_changes)) {
+        if (listing && correct_snapshot(*snapshot, {listing->revision, std::move(listing->entries)}, later_changes)) {
           STORYLOG_LOG(kError,
                        "corrected the metadata mirror, which differed from etcd at revision={}; restart this node to "
                        "reload its caches",

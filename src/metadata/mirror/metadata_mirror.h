@@ -72,7 +72,7 @@ class MetadataMirror {
   void resume_copy(Result<std::optional<MirrorObject>> stored);
   void start_watcher(Revision known_revision);
   void replace_copy(MirrorObject snapshot);
-  void handle_listing(const KeyListing& listing);
+  void handle_listing(KeyListing listing);
   void handle_changes(const std::vector<KeyChange>& changes);
   void schedule_write(Duration delay);
   void advance_state();

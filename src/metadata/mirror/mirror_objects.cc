@@ -6,6 +6,7 @@
 
 #include "core/hash.h"
 #include "core/logging.h"
+#include "metadata/mirror/mirror_sealing.h"
 #include "storage/object_keys.h"
 #include "storage/segment/sealed_record.h"
 
@@ -132,7 +133,7 @@ void MirrorObject::apply_changes(const MirrorObject& later) {
 }
 
 Result<ObjectInfo> write_mirror_object(ObjectStore& store, const MirrorObject& object) {
-  const std::string content = seal_record(object);
+  const std::string content = seal_mirror_object(object);
   const std::string key = fmt::format("{}{:08x}-{:016x}-{:016x}-{:016x}", kMirrorPrefix, object.position.generation,
                                       object.position.revision, object.base_revision, compute_hash64(content));
   if (auto stored = store.put_object(key, content); !stored) return stored.error();

@@ -2,8 +2,10 @@
 
 #include "metadata/cluster_record.h"
 #include "metadata/mirror/metadata_mirror.h"
+#include "metadata/mirror/mirror_sealing.h"
 #include "replication/failover/epoch_file.h"
 #include "simulator/simulator.h"
+#include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
@@ -38,6 +40,18 @@ TEST_F(MirrorTest, CopiesUnknownKeysAndDeletionsButNoTransientKeys) {
   put_and_wait("catalog/1", "2");
   put_and_wait("future_key", "3");
   EXPECT_EQ(load_values(), (Values{{"catalog/1", "2"}, {"future_key", "3"}}));
+}
+
+TEST(MirrorSealing, HasTheContentOfASealedRecord) {
+  MirrorObject object{.position = {1, Revision{9}}, .base_revision = Revision{4}, .deleted_keys = {"deleted"}};
+  SeededRandom random(1);
+  for (const size_t value_bytes : {size_t{0}, size_t{100}, size_t{kMiB}}) {
+    EXPECT_EQ(*unseal_bytes(seal_mirror_object(object)), serialize_versioned(object));
+    std::string& value = object.values[std::to_string(value_bytes)];
+    while (value.size() < value_bytes) value.push_back(static_cast<char>(random.draw_integer(0, 255)));
+    for (int index = 0; index < 10'000; ++index) object.values[fmt::format("{}/{}", value_bytes, index)] = "value";
+  }
+  EXPECT_EQ(*unseal_bytes(seal_mirror_object(object)), serialize_versioned(object));
 }
 
 TEST_F(MirrorTest, IgnoresAnUnreadableObjectOfASupersededGeneration) {
