@@ -1,15 +1,18 @@
 #!/usr/bin/env python3
 """Measures the index of published operation ids on a local cluster, and verifies every answer.
 
+large    Disk reads per id of a large, uncached index, and the rate at which a new holder copies it.
 outages  New ids and 0.1% duplicates, while a merger is paused or the archive directory is missing.
 retries  Retries of archived ids in a large story, and the first append after all keepers were killed.
 resend   Other stories' latency while many writers send their last minute again.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
+import shutil
 import signal
 import subprocess
 import tempfile
@@ -59,14 +62,65 @@ def append_lines(name: str, lines: list[str], timestamps: dict[str, Any], pids: 
     print_figures(name, line_count=len(lines), seconds=seconds, merger_cpu_seconds=cpu_seconds)
 
 
-def measure_retries(arguments: argparse.Namespace, pids: dict[str, int]) -> None:
+def fill_story(id_count: int, pids: dict[str, int], *options: str) -> dict[str, Any]:
+    """Returns the timestamps of some lines of all ages."""
     run_storylog("story", "create", BUSIEST_STORY, "--expected-rate=500000")
     timestamps: dict[str, Any] = {}
     stored_count = 0
-    while stored_count < arguments.stored_ids:
+    while stored_count < id_count:
         append_lines(f"new after {stored_count} ids", make_lines(100_000), timestamps, pids)
-        summary = run_storylog("bench", f"--chronicle={CHRONICLE}", *FILL_OPTIONS)
+        summary = run_storylog("bench", f"--chronicle={CHRONICLE}", *FILL_OPTIONS, *options)
         stored_count += summary["events_checked_by_digest"]
+    print_figures("filled", stored_count=stored_count)
+    return timestamps
+
+
+def get_index_bytes(merger: str) -> int:
+    size_bytes = 0
+    for path in (get_cluster_directory() / merger).glob("ids-v2/*.ids"):
+        with contextlib.suppress(FileNotFoundError):
+            size_bytes += path.stat().st_size
+    return size_bytes
+
+
+def count_blocks_read(pids: list[int]) -> int:
+    """Counts the 4 KiB that the processes have requested from files, cached or not."""
+    return sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in pids) // 4096
+
+
+def measure_large_index(arguments: argparse.Namespace, pids: dict[str, int]) -> None:
+    timestamps = fill_story(arguments.stored_ids, pids, "--duration=30s")
+    mergers = {name: pid for name, pid in pids.items() if name.startswith("merger")}
+    idle_blocks_per_second = 2000  # Packing and compactions read far more.
+    while True:
+        start_count = count_blocks_read(list(mergers.values()))
+        time.sleep(5)
+        if count_blocks_read(list(mergers.values())) - start_count < 5 * idle_blocks_per_second:
+            break
+    for name, lines in {"retries": random.sample(list(timestamps), 50_000), "new ids": make_lines(50_000)}.items():
+        for path in get_cluster_directory().glob("merger-*/ids-v2/*.ids"):
+            with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        start_count = count_blocks_read(list(mergers.values()))
+        append_lines(name, lines, timestamps, pids)
+        print_figures(name, reads_per_id=(count_blocks_read(list(mergers.values())) - start_count) / len(lines))
+
+    holder = max(mergers, key=get_index_bytes)
+    lost_bytes = get_index_bytes(holder)
+    os.kill(mergers[holder], signal.SIGKILL)
+    time.sleep(1)
+    shutil.rmtree(get_cluster_directory() / holder / "ids-v2")
+    (get_cluster_directory() / "archive").rename(get_cluster_directory() / "unmounted")  # No GET can succeed.
+    start_time = time.monotonic()
+    run_storylog("local", "restart", holder, f"--directory={get_cluster_directory()}")
+    while get_index_bytes(holder) < 0.99 * lost_bytes and time.monotonic() < start_time + 180:
+        time.sleep(0.1)
+    copied_mb, seconds = get_index_bytes(holder) / 1e6, time.monotonic() - start_time
+    print_figures("new holder", lost_mb=lost_bytes / 1e6, copied_mb=copied_mb, mb_per_second=copied_mb / seconds)
+
+
+def measure_retries(arguments: argparse.Namespace, pids: dict[str, int]) -> None:
+    timestamps = fill_story(arguments.stored_ids, pids)
     time.sleep(ARCHIVE_SECONDS)
     old_lines = random.sample(list(timestamps), len(timestamps))
     for _ in range(3):
@@ -160,7 +214,12 @@ def measure_resend(arguments: argparse.Namespace, _pids: dict[str, int]) -> None
         raise AssertionError("a resent event got another timestamp")
 
 
-SCENARIOS = {"outages": measure_outages, "retries": measure_retries, "resend": measure_resend}
+SCENARIOS = {
+    "large": measure_large_index,
+    "outages": measure_outages,
+    "retries": measure_retries,
+    "resend": measure_resend,
+}
 
 
 def main() -> None:
@@ -171,7 +230,8 @@ def main() -> None:
     parser.add_argument("--archive-outage-seconds", type=int, default=600)
     parser.add_argument("--keepers", type=int, default=4)
     parser.add_argument("--mergers", type=int, default=4)
-    parser.set_defaults(secure=False, set=[], replay_tier=None)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of all nodes")
+    parser.set_defaults(secure=False, replay_tier=None)
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory(prefix="storylog-ids-") as tempfile.tempdir, start_cluster(arguments) as pids:
