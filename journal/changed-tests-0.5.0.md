@@ -177,3 +177,6 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Not reviewed.
+
+**`CollectsATruncatedUnpublishedObjectWithoutASummary` and `test_story_is_created_without_mergers_after_keeper_restarts`** no longer expect a failure. The first now also requires the whole
+migration, and the second a deletion. Their faults are unchanged. Not reviewed.

@@ -10,7 +10,7 @@ outlasted etcd's compaction and began again.
 | Who retires | One merger | Only mergers see whether the objects are gone, and their collectors find a story through its keys |
 | How a creation learns of a retired path | A cache of the table, and a condition on its key | A read of the table would add a round trip to each creation. A condition on the registry's record would conflict at a campaign's start |
 | How a lookup knows that a miss is final | The registry's record, which the same watch reports earlier | The table's cache has another watch, so a story can be in neither for a moment. Misses in a chronicle with retired stories read etcd |
-| Chronicles whose registry has a lost range | They retire nothing more | The first version reported a possible deletion to every read that began below the bound. After one restore, that would have been every read of more than a day, forever |
+| Chronicles whose registry has a lost range | They retired nothing more, until each lost range got [its own bound](bugs/lost-registry-range-stops-retirement.md) | The first version reported a possible deletion to every read that began below the bound. After one restore, that would have been every read of more than a day, forever |
 
 The simulation retires stories after four collect intervals. In its first 160 seeds it found a reader that had been missed: a keeper that relays a lookup answered `NOT_FOUND`,
 which a chronicle's read reported as `DATA_LOSS`.

@@ -8,7 +8,6 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 
 - [full-load-ends-paused-lease](full-load-ends-paused-lease.md): The retention ends a paused lease that awaits a full load
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
-- [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
@@ -218,6 +217,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [long-window-after-loss](long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
 - [lost-manifest](lost-manifest.md): A lost manifest blocked its story for good
 - [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` did not give up a lost archive object whose summary existed
+- [lost-registry-range-stops-retirement](lost-registry-range-stops-retirement.md): A chronicle whose registry had a lost range kept its deleted stories' keys
 - [lost-tombstone-of-retired-story](lost-tombstone-of-retired-story.md): A lost tombstone of a retired story failed every later read of its chronicle
 - [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
@@ -305,13 +305,16 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [archive-stall-blocks-last](archive-stall-blocks-last.md): Reads of a stalled archive blocked `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [builds-repeat-with-full-etcd](builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
-- [creation-needs-merger](creation-needs-merger.md): Creating or deleting a story can need a merger
+- [creation-needs-merger](creation-needs-merger.md): Creating or deleting a story could need a merger
+- [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary was never deleted
 - [drain-after-reboot](drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [equal-timestamps](equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [full-archive-prevents-repair](full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
+- [idle-pack-outlives-retention](idle-pack-outlives-retention.md): The pack of an idle story spanned more than a quarter of its retention
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
+- [nearly-full-archive-stalls-deletions](nearly-full-archive-stalls-deletions.md): An archive without room for a snapshot deleted nothing
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [segment-index-sizes](segment-index-sizes.md): A segment index dictated the size of allocations
