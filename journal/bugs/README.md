@@ -10,7 +10,6 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
-- [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool does not batch a run with both forms of id on a split story
 
 ## Expiry and id reuse
 
@@ -96,6 +95,7 @@ The client keeps durable queues in directories that other processes change.
 - [spool-full-disk-refusal](spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
 - [spool-header-damage](spool-header-damage.md): A damaged spool header blocked all events of its log
 - [spool-lost-end](spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
+- [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool did not batch a run with both forms of id on a split story
 - [spool-recreated-story](spool-recreated-story.md): A spool's events could fill a recreated story
 - [spool-refuses-before-reopen](spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
 - [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refused events that it had never sent
@@ -223,6 +223,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [resumed-follow-fails-before-loss](resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [selection-across-a-loss](selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
+- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A repeated summary was complete after `accept-loss`
 - [status-forgets-lost-object](status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 
 ## The stories of a read, and deletions
@@ -354,6 +355,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [client-input-edges](client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
 - [concurrent-node-removals](concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [corrupt-gzip-stream](corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [dataclass-dict-payload](dataclass-dict-payload.md): A dataclass that subclasses `dict` got other bytes than in 0.4.0
 - [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [empty-endpoint](empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](empty-range-without-rights.md): A token without the read right got the verdict of an empty range
@@ -366,6 +368,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
 - [mcp-unparsed-request](mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [node-removal-stops](node-removal-stops.md): A `node remove` that timed out did not continue
+- [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
@@ -378,5 +381,5 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stuck-handoff-status](stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
-- [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Remaining cases of the redesigns, found by reading the code
+- [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Suspicions that no tester has confirmed
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token

@@ -8,6 +8,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/manifest_rebuild.h"
 #include "merger/ids/id_notifier.h"
+#include "merger/read/record_refresher.h"
 #include "metadata/merger_ranking.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_reader.h"
@@ -58,7 +59,7 @@ struct LostSegmentService::Search {
 
 LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tiers_(tiers), ids_(ids) {
   tiers.server.register_handler<AbandonLostSegmentsRequest>(
-      std::bind_front(&LostSegmentService::abandon_segments, this));
+      std::bind_front(&LostSegmentService::mark_segments_lost, this));
 }
 
 // The coordinator selects among the mergers that it reaches, and does not know whether they reach the metadata store.
@@ -97,8 +98,8 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
       [read_ids, callback](const Result<SegmentIndex>& index) { index ? read_ids() : callback(index.error()); });
 }
 
-void LostSegmentService::abandon_segments(const AbandonLostSegmentsRequest& request,
-                                          const Responder<EmptyReply>& responder) {
+void LostSegmentService::mark_segments_lost(const AbandonLostSegmentsRequest& request,
+                                            const Responder<EmptyReply>& responder) {
   for (const std::string& key : request.object_keys) {
     if (parse_object_file(key)) continue;
     return responder.send_error(make_error(
@@ -277,7 +278,9 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     }
     if (!search->lost_extents.empty())
       STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
-    notify_id_holders(tiers_, records, [search](const IndexedTimes& /*times*/) { search->responder.send_reply({}); });
+    notify_id_holders(tiers_, records, [=, this](const IndexedTimes& /*times*/) {
+      refresh_all_catalog_records(tiers_, story, [search] { search->responder.send_reply({}); });
+    });
   });
 }
 
