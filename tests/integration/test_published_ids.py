@@ -75,7 +75,7 @@ def test_damaged_id_files_are_rebuilt(start_cluster, damage):
     check_retries(cluster, events, timestamps)
 
 
-def test_story_is_created_without_mergers_after_keeper_restarts(start_cluster, request):
+def test_story_is_created_without_mergers_after_keeper_restarts(start_cluster):
     cluster = start_cluster(settings=FAST_TIERS)
     # The chronicle's registry is published and trimmed before these later events.
     publish_events(cluster, "archived_through")
@@ -85,7 +85,5 @@ def test_story_is_created_without_mergers_after_keeper_restarts(start_cluster, r
     for merger in cluster.list_nodes("merger"):
         cluster.kill_node(merger["name"])
     cluster.run_client_command("append", "other/story", "x", "--timeout", "60s")
-    result = cluster.run_client_command("append", "ids/new", "x", "--timeout", "10s", expected_status=None)
-    reason = "journal/bugs/creation-needs-merger.md"
-    request.applymarker(pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True))
-    assert result.exit_status == 0
+    cluster.run_client_command("append", "ids/new", "x", "--timeout", "10s")
+    cluster.run_client_command("story", "delete", "ids/new", "--timeout", "10s")

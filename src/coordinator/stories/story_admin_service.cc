@@ -198,9 +198,10 @@ void StoryAdminService::describe_story(const DescribeStoryRequest& request,
 }
 
 void StoryAdminService::delete_story(const DeleteStoryRequest& request, const Responder<EmptyReply>& responder) {
-  const auto start_deletion = [request](StoryRecord& record) {
+  const auto start_deletion = [this, request](StoryRecord& record) {
     if (record.story.id != request.story) return false;
     record.state = StoryState::kDeleting;
+    record.registry_id_time = context_.node.clock.get_time();
     ++record.change_count;
     return true;
   };

@@ -82,6 +82,7 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
     record->change_count = change_count + 1;
+    if (!is_registry_path(path)) record->registry_id_time = context_.node.clock.get_time();
     record->unknown_ranges = context_.node.unknown_ranges;
     if (supplies_timestamps) record->story.is_window_narrow = false;
     if (unknown_time) {

@@ -42,6 +42,7 @@ void StoryOperation::create_shards(Timestamp created_at) {
       if (record.state != StoryState::kCreating || record.shards != record_.shards) return false;
       record.state = StoryState::kActive;
       record.story = record_.story;
+      record.registry_id_time = {};
       return true;
     });
   });
@@ -114,6 +115,7 @@ void StoryOperation::register_tombstone() {
       record.state = StoryState::kDeleted;
       record.deleted_at = deleted_at;
       record.shards.clear();
+      record.registry_id_time = {};
       return true;
     });
   });
@@ -122,10 +124,16 @@ void StoryOperation::register_tombstone() {
 void StoryOperation::append_registry_entry(bool is_deletion, std::function<void(Timestamp)> on_appended) {
   const StoryDescriptor& story = record_.story;
   const std::string payload = serialize_versioned(RegistryEntry{story.id, path_, story.acceptance_window, is_deletion});
-  const std::string operation_id = fmt::format("{}/{:016x}", is_deletion ? "delete" : "create", story.id);
+  std::string operation_id = fmt::format("{}/{:016x}", is_deletion ? "delete" : "create", story.id);
+  std::optional<Timestamp> id_horizon;
+  // A keeper needs no merger to know that an id which is newer than the published events is not among them.
+  if (record_.registry_id_time != Timestamp()) {
+    operation_id = format_generated_id({record_.registry_id_time, WriterId{story.id.value}, is_deletion ? 1U : 0U});
+    id_horizon = record_.registry_id_time - kMaxTimestampLead;
+  }
   registry_writer_ = std::make_unique<StoryWriter>(context_.session, fmt::format("{}/", get_chronicle_name(path_)),
                                                    StoryWriterOptions{.timeout = kStepTimeout, .is_registry = true});
-  registry_writer_->append_event({.payload = payload, .operation_id = operation_id},
+  registry_writer_->append_event({.payload = payload, .operation_id = operation_id, .id_horizon = id_horizon},
                                  [this, on_appended = std::move(on_appended)](const AppendResult& result) {
                                    if (!result) return fail_operation(result.error());
                                    if (result->duplicate) STORYLOG_COVER("coordinator.registry_entry_repeated");
