@@ -106,6 +106,26 @@ TEST_F(StalledMirror, DeletionFreesSpaceInAFullArchive) {
   expect_no_loss();
 }
 
+// A restarted mirror begins with a snapshot, which needs more space than any later object.
+TEST_F(StalledMirror, DeletionFreesSpaceInAnArchiveThatIsTooFullForASnapshot) {
+  constexpr size_t kPaddingBytes = 5 * kMiB;
+  constexpr size_t kValueBytes = 512 * kKiB;
+  for (size_t index = 0; index < kPaddingBytes / kValueBytes; ++index) {
+    std::string value(kValueBytes, '\0');
+    for (char& byte : value) byte = static_cast<char>(simulator_.get_random().draw_integer(0, 255));
+    ASSERT_TRUE(simulator_.get_metadata().commit_transaction({.writes = {{fmt::format("padding/{}", index), value}}}));
+  }
+  start_and_archive_events();
+  const std::string key = get_object_key();
+  store_.set_max_object_bytes(kPaddingBytes - kValueBytes);
+  for (Host* merger : list_mergers()) merger->process->kill();
+  simulator_.run_for(5s);
+  ASSERT_TRUE(wait_for_result<DeleteStoryRequest::Reply>([&](auto callback) {
+    session_->call_coordinator(DeleteStoryRequest{kStoryPath, layout_.story.id}, 30s, callback);
+  }));
+  EXPECT_TRUE(simulator_.run_until([&] { return !objects_.contains(key); }, 3min));
+}
+
 TEST_F(StalledMirror, ExpiryFreesSpaceInAFullArchiveAndKeepsTheOtherObjects) {
   start_and_archive_events({.retention = 3min});
   const std::string key = get_object_key();
