@@ -182,3 +182,7 @@ test's set-up is meant to exclude. The inferred cause is a directory block that 
 
 **`CollectsATruncatedUnpublishedObjectWithoutASummary` and `test_story_is_created_without_mergers_after_keeper_restarts`** no longer expect a failure. The first now also requires the whole
 migration, and the second a deletion. Their faults are unchanged. Not reviewed.
+
+**The simulation's checkers** accept `CHRONICLE/` in `skipped_stories` as the report of a deleted story of that chronicle. With tiny packs, one seed retired a story and then read its chronicle while the
+archive was down. The reader reported the registry, as [designed](retired-stories.md), but the manual did not say so. No live story may be omitted that way:
+`AcceptsTheRegistryAsTheReportOfADeletedStoryOnly`. Not reviewed.

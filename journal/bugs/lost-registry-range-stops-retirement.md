@@ -7,6 +7,8 @@ retirement, so a read of an old range would have reported the deletion of storie
 otherwise to the record's `expired_through`, which stands for earlier stories of the path. A read that starts below either value would also have got `EXPIRED` from the record.
 It now names the chronicle instead of the story.
 
+The first version still failed its test: after an error from the mergers, a reader replaced all that they hold by the records, and so used the overall bound. It now replaces the registry only up to the next bound's end, and reads on.
+
 | Rejected option | Reason |
 |---|---|
 | Keep the records of the stories from before the loss | Those of reused paths would still accumulate, since their predecessors' creation times are unknown |

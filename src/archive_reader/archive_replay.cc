@@ -110,7 +110,7 @@ class ArchivePlanner {
         recorded_stories_.insert(story);
         if (record.story.id != story) continue;
         record.state = StoryState::kDeleted;
-        record.deleted_at = std::max(get_retired_through(registry), lifetime.start);
+        record.deleted_at = std::max(get_retired_through(registry, lifetime.start + 1ns), lifetime.start);
       }
     }
   }
@@ -118,13 +118,15 @@ class ArchivePlanner {
   // A replaced range may have both entries of a retired story.
   Result<void> report_retired_members(const StoryRecord& registry) {
     const auto replaced = replaced_ranges_.find(registry.story.path);
-    const Timestamp retired_through = get_retired_through(registry);
-    if (replaced == replaced_ranges_.end() ||
-        std::max(start_, replaced->second.front().start) >= std::min(end_, retired_through))
-      return {};
-    return skip_story(registry.story.path,
-                      fmt::format("may have had stories that were deleted until {}", retired_through),
-                      options_.skip_expired || !options_.start);
+    if (replaced == replaced_ranges_.end()) return {};
+    for (const TimeRange& range : replaced->second) {
+      const Timestamp retired_through = get_retired_through(registry, range.end);
+      if (std::max(start_, range.start) >= std::min(end_, retired_through)) continue;
+      return skip_story(registry.story.path,
+                        fmt::format("may have had stories that were deleted until {}", retired_through),
+                        options_.skip_expired || !options_.start);
+    }
+    return {};
   }
 
   // Advances `applied_through` to the end of the registry, or to its next lost range.

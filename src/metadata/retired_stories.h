@@ -13,7 +13,7 @@
 
 #include "core/hash.h"
 #include "metadata/records.h"
-#include "schema/protocol/story.h"
+#include "schema/retirement_bounds.h"
 
 namespace storylog {
 
@@ -58,10 +58,6 @@ struct RetiredPaths {
 
 std::string make_retired_id_key(StoryId story);
 std::string make_retired_path_key(std::string_view path);
-
-// Returns a bound on the deletion times of the chronicle's retired stories; zero if it has none. A registry is never
-// deleted, so its `deleted_at` stores this.
-inline Timestamp get_retired_through(const StoryRecord& registry) { return registry.deleted_at; }
 
 // Linearizable reads, for a caller that has found the story's own key absent.
 void check_story_retired(MetadataStore& store, StoryId story, Callback<bool> callback);

@@ -135,6 +135,17 @@ TEST_F(HistoryCheckerTest, AcceptsAnOmissionAtTheDefaultStartOfAChronicleOnlyIfI
   expect_violation("final");
 }
 
+TEST_F(HistoryCheckerTest, AcceptsTheRegistryAsTheReportOfADeletedStoryOnly) {
+  ReadCall& read = history.reads[0];
+  read.events.erase(read.events.begin());
+  read.skip_times["c/"] = make_timestamp(8);
+  expect_violation("final");
+  history.deleted_stories["c/s"] = make_timestamp(9);
+  expect_violation("final");
+  history.deleted_stories["c/s"] = make_timestamp(7);
+  EXPECT_THAT(check_history(history), testing::IsEmpty());
+}
+
 TEST_F(HistoryCheckerTest, DetectsMisorderedRead) {
   std::swap(history.reads[0].events[0], history.reads[0].events[1]);
   expect_violation("one order");

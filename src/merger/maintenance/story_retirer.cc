@@ -124,13 +124,16 @@ void StoryRetirer::remove_uncollected_stories(const CatalogRecords& catalogs) {
   std::erase_if(batch_, [&](const Candidate& candidate) {
     if (!catalogs.contains(candidate.story) || !catalogs.at(candidate.story)->is_deleted()) return true;
     if (!candidate.registry) return false;
-    // Readers replace a lost range of a registry by the stories' records, and a restore loses what is not archived.
+    // A restore loses what is not archived.
     const auto registry = catalogs.find(candidate.registry);
-    if (registry == catalogs.end() || registry->second->lost_through != Timestamp()) return true;
+    if (registry == catalogs.end()) return true;
     const CatalogRecord& record = *registry->second;
     return (tiers_.archive.is_configured() ? get_archived_through(record) : record.merged_through) <=
            candidate.own_record.record->deleted_at;
   });
+  for (Candidate& candidate : batch_) {
+    if (candidate.registry) candidate.registry_lost_through = catalogs.at(candidate.registry)->lost_through;
+  }
   const auto check_story = [this](size_t index, const Task& on_done) {
     tiers_.archive.run_maintenance_job<bool>(
         [story = batch_[index].story](ObjectStore& store) { return has_any_object(store, story); },
@@ -177,15 +180,14 @@ void StoryRetirer::run_grouped(std::string (*make_key)(const Candidate&), GroupS
 
 void StoryRetirer::record_deletion_time(const std::string& registry_key, const Candidates& group,
                                         const Callback<void>& on_done) {
-  Timestamp deleted_through;
-  for (const Candidate& candidate : group) {
-    if (const auto& record = candidate.own_record.record)
-      deleted_through = std::max(deleted_through, record->deleted_at);
-  }
-  const auto raise_time = [deleted_through](std::optional<StoryRecord>& registry, Transaction&) {
-    if (!registry || get_retired_through(*registry) >= deleted_through) return false;
-    registry->deleted_at = deleted_through;
-    return true;
+  const auto raise_time = [group](std::optional<StoryRecord>& registry, Transaction&) {
+    if (!registry) return false;
+    const StoryRecord previous = *registry;
+    for (const Candidate& candidate : group) {
+      if (const auto& record = candidate.own_record.record)
+        raise_retirement_bounds(*registry, *record, candidate.registry_lost_through);
+    }
+    return registry->deleted_at != previous.deleted_at || registry->retirement_bounds != previous.retirement_bounds;
   };
   update_record<StoryRecord>(tiers_.metadata, scope_, registry_key, raise_time, discard_record<StoryRecord>(on_done));
 }
@@ -206,7 +208,7 @@ void StoryRetirer::remove_keys(const std::string& table_key, const Candidates& g
                                                                         Transaction& transaction) {
     if (std::exchange(*has_run, true)) return false;
     STORYLOG_COVER("merger.story_retired");
-    for (const auto& [story, path, own_record, registry] : group) {
+    for (const auto& [story, path, own_record, registry, registry_lost_through] : group) {
       transaction.writes.push_back({make_story_path_key(story), std::nullopt});
       transaction.writes.push_back({make_catalog_key(story), std::nullopt});
       if (!own_record.record) continue;

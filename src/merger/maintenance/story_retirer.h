@@ -23,6 +23,7 @@ class StoryRetirer {
     std::string path;
     StoredRecord<StoryRecord> own_record;  // Absent if a later story has used the path.
     StoryId registry;                      // Set with `own_record`.
+    Timestamp registry_lost_through;
   };
   using Candidates = std::vector<Candidate>;
   using Groups = std::vector<std::pair<std::string, Candidates>>;  // Each with the key of its table or registry.

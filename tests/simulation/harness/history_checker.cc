@@ -11,6 +11,7 @@
 #include "core/operation_id.h"
 #include "schema/id_record.h"
 #include "simulation/harness/lease_checker.h"
+#include "simulation/harness/skipped_stories.h"
 #include "simulation/harness/summary_checker.h"
 
 namespace storylog::simulation {
@@ -377,6 +378,10 @@ class HistoryChecker {
 
   // Returns whether the read has listed the event's story as skipped, after its deletion or the event's expiry.
   bool has_reported_removal(const ReadCall& read, const StoredEvent& event) const {
+    const auto registry_skip = read.skip_times.find(make_registry_path(event.story));
+    if (registry_skip != read.skip_times.end() && is_deleted(event.story) &&
+        history_.deleted_stories.at(event.story) <= registry_skip->second)
+      return true;
     const auto skip = read.skip_times.find(event.story);
     if (skip == read.skip_times.end()) return false;
     return (is_deleted(event.story) && history_.deleted_stories.at(event.story) <= skip->second) ||
@@ -389,8 +394,7 @@ class HistoryChecker {
     if (!is_deleted(event.story) && !may_have_expired(event.story, event.timestamp, read.return_time)) return false;
     const bool is_named = std::ranges::count(read.sources, event.story) > 0;
     if (!is_named && !has_reported_removal(read, event)) return false;
-    if (read.verdict && event.timestamp >= read.verdict->start &&
-        std::ranges::count(read.verdict->skipped_stories, event.story) == 0)
+    if (read.verdict && event.timestamp >= read.verdict->start && !is_skipped(history_, *read.verdict, event.story))
       return false;
     const auto first =
         std::ranges::find(read.events, event.story, [](const ReadEvent& returned) { return returned.event.story; });
@@ -400,7 +404,7 @@ class HistoryChecker {
   bool may_skip_event(const ReadCall& read, const StoredEvent& event) const {
     return read.skips_expired &&
            (is_deleted(event.story) || may_have_expired(event.story, event.timestamp, read.return_time)) &&
-           (!read.verdict || std::ranges::count(read.verdict->skipped_stories, event.story) > 0);
+           (!read.verdict || is_skipped(history_, *read.verdict, event.story));
   }
 
   void check_omitted_events(const ReadCall& read) {

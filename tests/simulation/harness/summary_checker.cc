@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "core/names.h"
+#include "simulation/harness/skipped_stories.h"
 #include "support/summary_oracle.h"
 
 namespace storylog::simulation {
@@ -12,8 +13,8 @@ bool is_in_source(const std::string& story, const std::string& source) {
   return story == source || get_chronicle_name(story) == source;
 }
 
-bool is_omitted(const Verdict& verdict, const StoredEvent& event) {
-  return std::ranges::count(verdict.skipped_stories, event.story) > 0 ||
+bool is_omitted(const History& history, const Verdict& verdict, const StoredEvent& event) {
+  return is_skipped(history, verdict, event.story) ||
          std::ranges::any_of(verdict.lost_ranges, [&](const LostRange& range) {
            return is_in_source(event.story, range.story) && range.start <= event.timestamp &&
                   event.timestamp < range.end;
@@ -34,7 +35,9 @@ std::string find_summary_violation(const History& history, const std::set<Stored
            std::ranges::none_of(history.retentions, is_included);
   };
   for (const std::string& story : verdict.skipped_stories) {
-    if (!history.may_remove_events(story)) return fmt::format("it skips story={}", story);
+    const auto is_member = [&](const auto& entry) { return make_registry_path(entry.first) == story; };
+    if (!history.may_remove_events(story) && std::ranges::none_of(history.deleted_stories, is_member))
+      return fmt::format("it skips story={}", story);
   }
   if (!verdict.lost_ranges.empty() && !(call.options.skip_lost && history.may_lose_data)) return "it has a lost range";
   if (verdict.complete != (verdict.complete_through == verdict.end && verdict.lost_ranges.empty()))
@@ -45,7 +48,7 @@ std::string find_summary_violation(const History& history, const std::set<Stored
   std::vector<OracleEvent> events;
   for (auto event = final_events.lower_bound({start});
        event != final_events.end() && event->timestamp < verdict.complete_through; ++event) {
-    if (!is_in_source(event->story, call.source) || is_omitted(verdict, *event)) continue;
+    if (!is_in_source(event->story, call.source) || is_omitted(history, verdict, *event)) continue;
     events.push_back({event->timestamp, event->story, event->operation_id, event->content.kind, event->content.run_id});
     if (const auto value = history.field_values.find(event->content.payload_hash); value != history.field_values.end())
       events.back().values[kSummarizedField] = value->second;

@@ -4,6 +4,7 @@
 #include "coordinator/stories/story_cache.h"
 #include "merger/catalog/catalog.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/files/pack_key.h"
 #include "metadata/retired_stories.h"
 #include "recovery/metadata_image.h"
 #include "schema/creation_messages.h"
@@ -45,18 +46,18 @@ class StoryRetirement : public ArchiveCluster {
     return result ? "success" : result.error().message;
   }
 
-  std::string replay_source(const std::string& source, Timestamp start) {
+  std::string replay_source(const std::string& source, Timestamp start, std::optional<TimeBound> end = {}) {
     SimulatedProcess& process = simulator_.start_process(fmt::format("reader-{}", ++reader_count_));
     RangeReader reader(process.emplace<Session>(process, cluster_->get_coordinators()), std::vector{source},
-                       ReplayOptions{.start = start});
+                       ReplayOptions{.start = start, .end = end.value_or(Now{})});
     Result<EventBatch> batch = EventBatch();
     while (batch && !batch->verdict)
       batch = wait_for_result<EventBatch>([&](auto callback) { reader.read_batch(callback); });
     return batch ? "success" : std::string(get_error_name(batch.error().code));
   }
 
-  std::string replay_archive(const std::string& source, Timestamp start) {
-    const auto scan = start_archive_replay(store_, {source}, {.start = start}, std::nullopt, start);
+  std::string replay_archive(const std::string& source, Timestamp start, std::optional<TimeBound> end = {}) {
+    const auto scan = start_archive_replay(store_, {source}, {.start = start}, end, start);
     Result<EventBatch> batch = scan ? Result<EventBatch>(EventBatch()) : scan.error();
     while (batch && !batch->verdict) batch = (*scan)->read_batch();
     return batch ? "success" : std::string(get_error_name(batch.error().code));
@@ -216,6 +217,61 @@ TEST_F(StoryRetirement, ReadAfterALostTombstoneReportsNoDeletion) {
   EXPECT_EQ(replay_source("project", layout_.story.created_at), "EXPIRED");
   EXPECT_EQ(replay_archive("project", later_time), "success");
   EXPECT_EQ(replay_source("project", later_time), "success");
+}
+
+TEST_F(StoryRetirement, ContinuesAfterALossOfTheRegistryAndFailsNoEarlierRead) {
+  start_and_archive_events();
+  simulator_.run_for(10s);
+  const StoryId registry = call_coordinator(ResolveStoryRequest{"project/"})->layout.story.id;
+  erase_objects(make_pack_prefix(registry));
+  restart_nodes();
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStoryPath}));
+  simulator_.run_for(10s);
+  const Timestamp start = layout_.story.created_at;
+  const Timestamp end = session_->estimate_cluster_time();
+  append_events();
+
+  const std::string later_path = "project/later";
+  const StoryId later = call_coordinator(ResolveStoryRequest{later_path, true})->layout.story.id;
+  ASSERT_TRUE(call_coordinator(DeleteStoryRequest{later_path, later}));
+  ASSERT_NO_FATAL_FAILURE(wait_until_retired(later));
+  simulator_.run_for(5s);
+  EXPECT_EQ(replay_source("project", start, end), "success");
+  EXPECT_EQ(replay_archive("project", start, end), "success");
+  EXPECT_EQ(replay_source("project", start), "EXPIRED");
+
+  // Only the bound tells of this story, because its registration is lost.
+  delete_story(layout_.story.id);
+  ASSERT_NO_FATAL_FAILURE(wait_until_retired(layout_.story.id));
+  simulator_.run_for(10s);
+  EXPECT_EQ(replay_source("project", start, end), "EXPIRED");
+  EXPECT_EQ(replay_archive("project", start, end), "EXPIRED");
+  EXPECT_EQ(replay_source("project", session_->estimate_cluster_time() - 5s), "success");
+}
+
+TEST(RetirementBounds, CoverTheStoriesThatMayHaveAnEntryInEachLostRange) {
+  StoryRecord registry;
+  const auto retire_story = [&](int created_at, int deleted_at, int lost_through, int expired_through = 0) {
+    const StoryRecord story{.story = {.created_at = make_timestamp(created_at)},
+                            .expired_through = make_timestamp(expired_through),
+                            .deleted_at = make_timestamp(deleted_at)};
+    raise_retirement_bounds(registry, story, make_timestamp(lost_through));
+  };
+  const auto list_bounds = [&] {
+    std::vector<int64_t> bounds;
+    for (const int created_before : {10, 40, 41})
+      bounds.push_back(get_nanoseconds(get_retired_through(registry, make_timestamp(created_before))));
+    return bounds;
+  };
+  retire_story(1, 2, 0);
+  retire_story(10, 20, 10);
+  EXPECT_THAT(list_bounds(), testing::ElementsAre(2, 20, 20));
+  retire_story(40, 50, 40);
+  EXPECT_THAT(list_bounds(), testing::ElementsAre(2, 20, 50));
+  retire_story(45, 60, 40, /*expired_through=*/15);
+  EXPECT_THAT(list_bounds(), testing::ElementsAre(15, 20, 60));
+  retire_story(39, 55, 40);
+  EXPECT_THAT(list_bounds(), testing::ElementsAre(15, 55, 60));
 }
 
 TEST_F(StoryRetirement, RecoveryNeedsNoUnreadableObjectOfARetiredStory) {

@@ -8,17 +8,30 @@
 #include "client/read/scan/event_interleaving.h"
 #include "core/coverage.h"
 #include "core/names.h"
+#include "schema/retirement_bounds.h"
 
 namespace storylog {
 namespace {
 
-// Returns whether each registered story whose path has no record was retired, or lost in a recovery, by `start`.
-bool have_unrecorded_stories_ended(const ListStoryRecordsReply& reply, Timestamp start) {
-  const auto has_retired_by_start = [start](const StoryRecord& record) {
-    return is_registry_path(record.story.path) && record.deleted_at <= start;  // See get_retired_through.
+// Returns whether each story that was registered below `lost_through`, and whose path has no record, was retired, or
+// lost in a recovery, by `start`.
+bool have_unrecorded_stories_ended(const ListStoryRecordsReply& reply, Timestamp lost_through, Timestamp start) {
+  const auto has_retired_by_start = [=](const StoryRecord& record) {
+    return is_registry_path(record.story.path) && get_retired_through(record, lost_through) <= start;
   };
   return std::ranges::any_of(reply.records, has_retired_by_start) &&
          std::ranges::all_of(reply.unknown_ranges, [start](const TimeRange& range) { return range.end <= start; });
+}
+
+// Returns the first end of a lost range in (frontier, max_end] that has a retirement bound, or else `max_end`. No
+// record replaces the later entries of retired stories, so those are read if possible.
+Timestamp find_replaced_end(const ListStoryRecordsReply& reply, Timestamp frontier, Timestamp max_end) {
+  for (const StoryRecord& record : reply.records) {
+    for (const RetirementBound& bound : record.retirement_bounds) {
+      if (bound.created_before > frontier) return std::min(bound.created_before, max_end);
+    }
+  }
+  return max_end;
 }
 
 }  // namespace
@@ -50,17 +63,18 @@ void RegistryReader::open_registry(Timestamp start) {
   registry_->set_loss_handler(std::bind_front(&RegistryReader::replace_lost_range, this));
 }
 
-// The entries below `lost_through` were committed before the request, and their records before the entries.
-void RegistryReader::replace_lost_range(Timestamp lost_through) {
-  const auto on_reply = [this, lost_through](const Result<ListStoryRecordsReply>& reply) {
+// The entries below `max_end` were committed before the request, and their records before the entries.
+void RegistryReader::replace_lost_range(Timestamp max_end) {
+  const auto on_reply = [this, max_end](const Result<ListStoryRecordsReply>& reply) {
     if (!reply) return context_.fail_read(reply.error());
     const Timestamp frontier = registry_->get_frontier().timestamp;
+    const Timestamp lost_through = find_replaced_end(*reply, frontier, max_end);
     for (const TimeRange& range : reply->unknown_ranges) {
       if (range.start < lost_through)
         context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
     }
     apply_entries();
-    if (have_unrecorded_stories_ended(*reply, context_.get_parameters().start.timestamp)) {
+    if (have_unrecorded_stories_ended(*reply, lost_through, context_.get_parameters().start.timestamp)) {
       // The replaced range may have the tombstones of the stories without a record.
       std::set<std::string_view> paths;
       for (const StoryRecord& record : reply->records) paths.insert(record.story.path);
@@ -68,7 +82,8 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
                     [&](const auto& entry) { return !paths.contains(entry.second.get_story_path()); });
     }
     for (const StoryRecord& record : reply->records)
-      is_registry_path(record.story.path) ? report_retired_stories(record) : apply_record(record, lost_through);
+      is_registry_path(record.story.path) ? report_retired_stories(record, lost_through)
+                                          : apply_record(record, lost_through);
     has_skipped_entries_ = true;
     open_registry(lost_through);
     context_.schedule_update();
@@ -78,9 +93,9 @@ void RegistryReader::replace_lost_range(Timestamp lost_through) {
 }
 
 // Their records are gone, and the replaced range may have had their entries.
-void RegistryReader::report_retired_stories(const StoryRecord& registry) {
+void RegistryReader::report_retired_stories(const StoryRecord& registry, Timestamp lost_through) {
   const ReadParameters& parameters = context_.get_parameters();
-  const Timestamp retired_through = registry.deleted_at;  // See get_retired_through.
+  const Timestamp retired_through = get_retired_through(registry, lost_through);
   const Timestamp frontier = registry_->get_frontier().timestamp;
   if (std::max(parameters.start.timestamp, frontier) >= std::min(retired_through, parameters.end) || filter_) return;
   if (retired_through <= parameters.deleted_through)

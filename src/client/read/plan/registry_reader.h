@@ -42,8 +42,8 @@ class RegistryReader {
   };
 
   void open_registry(Timestamp start);
-  void replace_lost_range(Timestamp lost_through);
-  void report_retired_stories(const StoryRecord& registry);
+  void replace_lost_range(Timestamp max_end);
+  void report_retired_stories(const StoryRecord& registry, Timestamp lost_through);
   void apply_record(const StoryRecord& record, Timestamp lost_through);
   void add_pending_story(StoryId story, const std::string& path, Timestamp created_at);
   void apply_entries();
