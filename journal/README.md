@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision or set of measurements: the problem, the options, their numbers, and the wrong guesses.
-An entry describes the code of its time. The [manual](../docs/README.md) describes today's.
+An entry describes the code of its time. The [manual](../docs/README.md) describes today's. The developers, testers and reviewers that entries mention are models.
 
 ## Read these first
 
@@ -149,6 +149,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [plumbing-libraries](plumbing-libraries.md): XML, base64 and UTF-16
 - [runbook](runbook.md): Tested procedures, and work after a restore
 - [access-control](access-control.md): TLS and revocable tokens
+- [token-rotation](token-rotation.md): Replacing a running client's token, expiry, last use and the audit log
 - [node-certificates](node-certificates.md): Which certificates are nodes, and who may claim
 - [foreign-clusters](foreign-clusters.md): Requests that reach another cluster
 
@@ -164,6 +165,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 ## Testing
 
+- [newcomer-test](newcomer-test.md): What stopped a first reader of the manual, and what was untrue in it
 - [ci-phases](ci-phases.md): Concurrent phases and shared caches in CI
 - [simulation](simulation.md): The design of the simulation, and the bugs that it found
 - [fault-testing](fault-testing.md): Recording and checking real clusters
@@ -183,6 +185,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine
 - [campaign-start](campaign-start.md): The campaign start at full size
+- [slow-machines](slow-machines.md): How the balancer and the failure detector treat machines whose hosts steal CPU time
 - [where-the-time-goes](where-the-time-goes.md): The time of an event and of a machine at full size, beside the limit
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
 

@@ -186,3 +186,11 @@ migration, and the second a deletion. Their faults are unchanged. Not reviewed.
 **The simulation's checkers** accept `CHRONICLE/` in `skipped_stories` as the report of a deleted story of that chronicle. With tiny packs, one seed retired a story and then read its chronicle while the
 archive was down. The reader reported the registry, as [designed](retired-stories.md), but the manual did not say so. No live story may be omitted that way:
 `AcceptsTheRegistryAsTheReportOfADeletedStoryOnly`. Not reviewed.
+
+**`test_mcp_server.py`** limits every reply to 65,536 bytes instead of 70,000, and expects the new tool `get_list_page`. `test_size_limit_includes_skipped_stories` is no longer expected to fail, and also checks
+the pages of events, rows and skipped stories. Not reviewed.
+
+**`ClaimMigrationTest.LeaseOfALongClaimOutlastsItsExpiredTake`** now also sets `RunningTime::legacy_end`, as a real upgrade does. Without it, a [full load](bugs/full-load-ends-paused-lease.md) cannot tell an
+ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Not reviewed.
+
+**`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
