@@ -7,9 +7,6 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
-- [mcp-reply-size](mcp-reply-size.md): An MCP reply can exceed 64 KiB
-
-- [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 
 ## Expiry and id reuse
