@@ -6,14 +6,17 @@
 #include <numeric>
 
 #include "core/secret_file.h"
+#include "core/units.h"
 #include "metadata/etcd/etcd_watch.h"
 #include "metadata/etcd/gateway_client.h"
 #include "metadata/etcd/request_guard.h"
 #include "metadata/keys.h"
+#include "metadata/retired_stories.h"
 
 namespace storylog {
 namespace {
 
+constexpr size_t kMinPageKeyCount = 100;
 constexpr int kMaxPageRetryCount = 3;  // After the first page, whose failure discards no work.
 
 Result<std::optional<KeyValue>> take_first_entry(Result<etcd::RangePage> page) {
@@ -26,6 +29,18 @@ Result<std::optional<KeyValue>> take_first_entry(Result<etcd::RangePage> page) {
 struct ListingPart {
   std::string end_key;  // Empty in the last part.
   std::vector<KeyValue> entries;
+  size_t page_key_count = etcd::kMaxPageKeyCount;
+
+  // A page is in memory several times until it is decoded, so one of large values gets fewer keys.
+  void add_page(std::vector<KeyValue> page) {
+    constexpr size_t kPageValueBytes = kMiB;
+    size_t value_bytes = 1;
+    for (const KeyValue& entry : page) value_bytes += entry.value.size();
+    if (!page.empty())
+      page_key_count =
+          std::clamp(kPageValueBytes * page.size() / value_bytes, kMinPageKeyCount, etcd::kMaxPageKeyCount);
+    std::ranges::move(page, std::back_inserter(entries));
+  }
 };
 
 // Each page of a listing shows a revision between the first page's and `result.revision`, and `changes` has every
@@ -35,6 +50,8 @@ struct PendingListing {
   Callback<KeyListing> callback;  // Empty once it has run.
   std::vector<ListingPart> parts = {{}};
   size_t finished_part_count = 0;
+  Revision first_revision;
+  std::vector<Callback<KeyListing>> story_callbacks;  // Of the listings of kStoryPrefix that this one answers too.
   KeyListing result;
   std::map<std::string, KeyChange> changes;  // The last one of each key.
 
@@ -64,6 +81,12 @@ struct PendingListing {
     return std::move(result);
   }
 };
+
+KeyListing select_stories(const KeyListing& listing) {
+  const auto first = std::ranges::lower_bound(listing.entries, kStoryPrefix, {}, &KeyValue::key);
+  const auto is_story = [](const KeyValue& entry) { return entry.key.starts_with(kStoryPrefix); };
+  return {listing.revision, {first, std::partition_point(first, listing.entries.end(), is_story)}};
+}
 
 // Returns whether the prefix has keys of every story.
 bool may_have_many_keys(std::string_view prefix) {
@@ -105,7 +128,9 @@ class EtcdStore final : public GuardedStore {
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     const auto read_pages = [this, prefix, callback = std::move(callback)](const Result<json::object>& barrier) {
       if (!barrier) return callback(barrier.error());
-      extend_listing(std::make_shared<PendingListing>(PendingListing{prefix, callback}), 0, prefix, prefix, 0);
+      const auto listing = std::make_shared<PendingListing>(PendingListing{prefix, callback});
+      if (prefix == kRetiredPathPrefix) listing->parts.front().page_key_count = kMinPageKeyCount;
+      extend_listing(listing, 0, prefix, prefix, 0);
     };
     if (guard_) return guard_->send_reads({}, read_pages);
     // An expensive request would report an outage late.
@@ -181,7 +206,8 @@ class EtcdStore final : public GuardedStore {
       if (!page && remaining_retry_count == 0) return finish_listing(*listing, page.error());
       if (!page) return extend_listing(listing, part_index, page_prefix, first_key, remaining_retry_count - 1);
       const bool is_first_page = !listing->result.revision;
-      if (is_first_page) listing->result.revision = page->listing.revision;
+      if (is_first_page) listing->first_revision = listing->result.revision = page->listing.revision;
+      if (page->has_more && join_divided_listing(*listing)) return;
       std::vector<KeyValue>& entries = page->listing.entries;
       const std::string next_key = entries.empty() ? first_key : entries.back().key + '\0';
       std::string next_prefix = page_prefix.substr(0, page_prefix.size() - 1);
@@ -192,16 +218,17 @@ class EtcdStore final : public GuardedStore {
         if (is_first_page) divide_listing(listing, next_key);
       }
       ListingPart& part = listing->parts[part_index];
-      std::ranges::move(entries, std::back_inserter(part.entries));
+      part.add_page(std::move(entries));
       const bool reaches_end =
           part.end_key.empty() ? page_prefix.size() == listing->prefix.size() : part.end_key.starts_with(page_prefix);
       if (page->has_more || !reaches_end) return extend_listing(listing, part_index, next_prefix, next_key);
       if (++listing->finished_part_count == listing->parts.size()) finish_listing(*listing, listing->take_result());
     };
     const bool is_expensive = may_have_many_keys(listing->prefix) || listing->result.revision;
-    const std::string& end_key = listing->parts[part_index].end_key;
-    read_page(codec_.encode_list_request(page_prefix, first_key, listing->result.revision, end_key), is_expensive,
-              on_page);
+    const ListingPart& part = listing->parts[part_index];
+    read_page(
+        codec_.encode_list_request(page_prefix, first_key, listing->result.revision, part.end_key, part.page_key_count),
+        is_expensive, on_page);
   }
 
   // etcd encodes a page on one core, so a starting node reads the three keys of all stories concurrently. Nothing waits
@@ -214,15 +241,34 @@ class EtcdStore final : public GuardedStore {
       listing->parts.back().end_key = boundary;
       listing->parts.emplace_back();
     }
+    divided_listing_ = listing;
     for (size_t index = 1; index < listing->parts.size(); ++index) {
       const std::string& first_key = listing->parts[index - 1].end_key;
       extend_listing(listing, index, first_key, first_key);
     }
   }
 
+  // A starting coordinator would otherwise read the stories' records twice: for its cache, and for its mirror.
+  bool join_divided_listing(PendingListing& listing) {
+    const std::shared_ptr<PendingListing> divided = divided_listing_.lock();
+    if (listing.prefix != kStoryPrefix || !divided || !divided->callback ||
+        divided->result.revision < listing.first_revision)
+      return false;
+    divided->story_callbacks.push_back(std::exchange(listing.callback, nullptr));
+    listing_watches_.erase(&listing);
+    return true;
+  }
+
   void finish_listing(PendingListing& listing, Result<KeyListing> result) {
     listing_watches_.erase(&listing);
-    std::exchange(listing.callback, nullptr)(std::move(result));
+    const Callback<KeyListing> callback = std::exchange(listing.callback, nullptr);
+    for (Callback<KeyListing>& story_callback : listing.story_callbacks) {
+      const auto stories =
+          std::make_shared<Result<KeyListing>>(result ? Result<KeyListing>(select_stories(*result)) : result.error());
+      runtime_.post_task(
+          scope_.bind([stories, on_listed = std::move(story_callback)] { on_listed(std::move(*stories)); }));
+    }
+    callback(std::move(result));
   }
 
   Runtime& runtime_;
@@ -234,6 +280,8 @@ class EtcdStore final : public GuardedStore {
   etcd::GatewayClient client_;
   std::optional<etcd::RequestGuard> guard_;
   std::map<const PendingListing*, std::unique_ptr<MetadataWatch>> listing_watches_;
+  std::weak_ptr<PendingListing> divided_listing_;
+  CallbackScope scope_;
 };
 
 }  // namespace

@@ -8,8 +8,6 @@
 namespace storylog::etcd {
 namespace {
 
-constexpr size_t kPageKeyCount = 1000;
-
 constexpr int kGrpcInvalidArgument = 3;
 constexpr int kGrpcPermissionDenied = 7;
 constexpr int kGrpcResourceExhausted = 8;
@@ -113,12 +111,12 @@ Result<std::string> decode_authentication_reply(const json::object& reply) try {
 json::object MessageCodec::encode_get_request(std::string_view key) const { return {{"key", encode_key(key)}}; }
 
 json::object MessageCodec::encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision,
-                                               std::string_view end_key) const {
+                                               std::string_view end_key, size_t key_count) const {
   return {
       {"key", encode_key(first_key)},
       {"range_end", !end_key.empty() && end_key.starts_with(prefix) ? encode_key(end_key) : encode_prefix_end(prefix)},
       {"revision", revision.value},
-      {"limit", kPageKeyCount}};
+      {"limit", key_count}};
 }
 
 json::object MessageCodec::encode_transaction_request(const Transaction& transaction) const {

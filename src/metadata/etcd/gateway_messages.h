@@ -45,6 +45,8 @@ Result<json::object, GatewayError> parse_reply(unsigned http_status, std::string
 uint64_t decode_raft_term(const json::object& reply);
 Result<std::string> decode_authentication_reply(const json::object& reply);
 
+constexpr size_t kMaxPageKeyCount = 1000;
+
 struct RangePage {
   KeyListing listing;  // Its revision is the store's current one, even if the request named another.
   bool has_more = false;
@@ -60,7 +62,7 @@ class MessageCodec {
   // Requests one page of the keys with `prefix`, from `first_key` on. A zero `revision` means the current one.
   // An `end_key` that has `prefix` excludes itself and all later keys.
   json::object encode_list_request(std::string_view prefix, std::string_view first_key, Revision revision,
-                                   std::string_view end_key = {}) const;
+                                   std::string_view end_key = {}, size_t key_count = kMaxPageKeyCount) const;
   json::object encode_transaction_request(const Transaction& transaction) const;
   // A range request that tests a member. A status request would need the root role since etcd 3.5. It fails if a
   // nonzero `revision` is compacted.

@@ -34,7 +34,9 @@ struct FakeMember {
       Connection* connection = connections.emplace_back(std::move(accepted)).get();
       if (isolates_new_connections) isolated_connections.insert(connection);
       const auto on_data = [this, connection, request = std::make_shared<std::string>()](std::string_view bytes) {
-        if (request->append(bytes).ends_with('}')) handle_request(*connection, std::exchange(*request, {}));
+        if (request->append(bytes).ends_with('}') &&
+            std::ranges::count(*request, '{') == std::ranges::count(*request, '}'))
+          handle_request(*connection, std::exchange(*request, {}));
       };
       connection->set_handlers({.on_data = on_data});
     });
@@ -217,6 +219,22 @@ TEST_F(GatewayLoadTest, OnlyAStartingNodeListsTheKeysOfTheStoriesConcurrently) {
   const Duration first_duration = measure_listing();
   simulator_.run_for(10min);
   EXPECT_LT(2 * first_duration, measure_listing());
+}
+
+TEST_F(GatewayLoadTest, AStartingNodeReadsTheStoriesOnceForBothOfItsListings) {
+  constexpr size_t kPageCount = 100;
+  member_.keys = {"/storylog/stories", "/storylog/stories0"};
+  for (size_t index = 0; index < 1000 * kPageCount; ++index)
+    member_.keys.insert(fmt::format("/storylog/stories/{:016x}", member_process_.generate_random()));
+  MetadataStore& store = start_client();
+  std::map<std::string, KeyListing> listings;
+  for (const std::string prefix : {"stories/", ""})
+    store.list_keys(prefix, [&listings, prefix](Result<KeyListing> result) { listings[prefix] = std::move(*result); });
+  ASSERT_TRUE(simulator_.run_until([&] { return listings.size() == 2; }));
+  ASSERT_EQ(listings[""].entries.size(), member_.keys.size());
+  const auto expected = std::span(listings[""].entries).subspan(1, 1000 * kPageCount);
+  EXPECT_TRUE(std::ranges::equal(listings["stories/"].entries, expected, {}, &KeyValue::key, &KeyValue::key));
+  EXPECT_LT(member_.range_request_count, 3 * kPageCount / 2);
 }
 
 TEST_F(GatewayLoadTest, SlowPagesOfALargeListingAreNotRepeated) {
