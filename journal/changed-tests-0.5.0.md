@@ -185,7 +185,7 @@ migration, and the second a deletion. Their faults are unchanged. Not reviewed.
 
 **The simulation's checkers** accept `CHRONICLE/` in `skipped_stories` as the report of a deleted story of that chronicle. With tiny packs, one seed retired a story and then read its chronicle while the
 archive was down. The reader reported the registry, as [designed](retired-stories.md), but the manual did not say so. No live story may be omitted that way:
-`AcceptsTheRegistryAsTheReportOfADeletedStoryOnly`. Not reviewed.
+`AcceptsTheRegistryAsTheReportOfADeletedStoryOnly`. Reviewed: it is as strict for live stories.
 
 **`test_mcp_server.py`** limits every reply to 65,536 bytes instead of 70,000, and expects the new tool `get_list_page`. `test_size_limit_includes_skipped_stories` is no longer expected to fail, and also checks
 the pages of events, rows and skipped stories. Not reviewed.
@@ -194,3 +194,5 @@ the pages of events, rows and skipped stories. Not reviewed.
 ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Not reviewed.
 
 **`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
+
+**`FakeMember` in `gateway_load_test.cc`** waits for the last brace of a request. It parsed a nested one too early if the network split it there. No assertion changed. Not reviewed.

@@ -37,6 +37,7 @@ StoryRecord StoryDriver::make_story_record(const std::string& path, const StoryS
   } else if (const Duration retention = settings.retention.value_or(options.retention); retention > 0s) {
     record.retention = retention;
   }
+  if (!is_registry_path(path)) record.registry_id_time = context_.node.clock.get_time();
   LoadModel& model = context_.cluster.get_load_model();
   const uint64_t expected_rate = std::max<uint64_t>(settings.expected_events_per_second.value_or(0), 1);
   constexpr uint64_t kExpectedRatePerShard = 20'000;
@@ -82,7 +83,6 @@ void StoryDriver::create_story(const std::string& path, const std::optional<Stor
     record = make_story_record(path, settings.value_or(StorySettings()));
     record->expired_through = deleted_at;
     record->change_count = change_count + 1;
-    if (!is_registry_path(path)) record->registry_id_time = context_.node.clock.get_time();
     record->unknown_ranges = context_.node.unknown_ranges;
     if (supplies_timestamps) record->story.is_window_narrow = false;
     if (unknown_time) {
