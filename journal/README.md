@@ -24,6 +24,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [http-proxies](http-proxies.md): Readiness, graceful stops and heartbeats behind a load balancer
 - [corrupted-log-end](corrupted-log-end.md): Telling corruption from a torn write
 - [missing-log-end](missing-log-end.md): Detecting a truncated log, and surviving a failed fsync
+- [log-compaction](log-compaction.md): Why each replica compacts its log, and long windows get no partitions of their own
 - [lost-ranges](lost-ranges.md): Reopening a partition that has lost its logs
 - [degraded-nodes](degraded-nodes.md): Routing around full and slow nodes
 - [etcd-defects](etcd-defects.md): Tolerating etcd's skipped watch events and stale reads
@@ -88,6 +89,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 
 - [reads](reads.md): One set of sources per story
 - [verdict-tracker](verdict-tracker.md): One class for the verdict
+- [story-set](story-set.md): One owner of a read's stories, and follows that resume below a cutoff
 - [queries](queries.md): Reads that cost what they return
 - [pushed-feeds](pushed-feeds.md): Pushing new events instead of long polls
 - [follower-packets](follower-packets.md): The packets of followers, and catching up
@@ -175,6 +177,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [service-contracts](service-contracts.md): The etcd and S3 clients, read against those services' documentation
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): An independent review of the tests that the redesigns of 0.5.0 changed
 - [test-runs](test-runs.md): Results of long simulations and fault campaigns
+- [checking-all-promises](checking-all-promises.md): TLS, tokens, quotas, upgrades and exports in the fault campaign
 
 ## Measurements
 
