@@ -311,20 +311,21 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [equal-timestamps](equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [full-archive-prevents-repair](full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
+- [id-lookup-waits-for-lost-mergers](id-lookup-waits-for-lost-mergers.md): An id lookup waits for each lost merger
 - [idle-pack-outlives-retention](idle-pack-outlives-retention.md): The pack of an idle story spanned more than a quarter of its retention
+- [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [nearly-full-archive-stalls-deletions](nearly-full-archive-stalls-deletions.md): An archive without room for a snapshot deleted nothing
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
+- [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [segment-index-sizes](segment-index-sizes.md): A segment index dictated the size of allocations
-- [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
-- [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
-- [id-lookup-waits-for-lost-mergers](id-lookup-waits-for-lost-mergers.md): An id lookup waits for each lost merger
 - [single-upload-copy-reported-after-reboot](single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine
 - [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
 - [status-blames-healthy-merger](status-blames-healthy-merger.md): `status` reported both mergers as silent just after one was paused
+- [torn-probe-stays-unhealthy](torn-probe-stays-unhealthy.md): A torn probe object made a merger unhealthy until its restart
 - [unreported-single-copy](unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [uploads-repeat-with-full-etcd](uploads-repeat-with-full-etcd.md): Mergers repeated uploads while etcd refused writes
 - [uploads-repeat-without-etcd](uploads-repeat-without-etcd.md): Mergers repeated uploads while etcd was down

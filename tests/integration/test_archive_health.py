@@ -132,3 +132,14 @@ def test_scrubber_reports_objects_that_it_cannot_read(proxy, proxy_settings, sta
         assert "lost" not in get_problems(cluster)
         assert "cannot verify archive object packs/" in cluster.read_log("merger-0") + cluster.read_log("merger-1")
     wait_for_health(cluster)
+
+
+def test_status_recovers_after_a_power_loss_has_torn_a_probe(start_cluster, minio):
+    cluster = start_cluster(settings=minio.get_settings())
+    wait_for_health(cluster)
+    with minio.keep_killed():
+        metadata_paths = list(minio.directory.glob("data/*/probes/*/xl.meta"))
+        assert metadata_paths
+        for path in metadata_paths:
+            path.write_bytes(path.read_bytes()[:76])
+    wait_for_health(cluster)

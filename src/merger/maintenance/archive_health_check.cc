@@ -39,7 +39,8 @@ void ArchiveHealthCheck::run_probes(const Callback<void>& callback) {
       tiers_.runtime, probes.size(), SIZE_MAX,
       [this, probes](size_t index, const Callback<void>& on_done) { pool_->compute_result(probes[index], on_done); },
       [this, callback](const Result<void>& result) {
-        if (result) key_index_ = 1 - key_index_;
+        // Also after a failure: MinIO cannot delete an object that a power loss has torn, but a put replaces it.
+        key_index_ = 1 - key_index_;
         callback(result);
       });
 }
