@@ -185,6 +185,13 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 **`test_keeper_restarts_after_a_failed_fsync_without_a_remount`** syncs the file system before it exhausts the pool. In one of four runs, even a directory's sync failed after the pool had space again, which the
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Reviewed: the sync precedes the fault, and the append whose fsync fails follows it.
 
+**`CollectsATruncatedUnpublishedObjectWithoutASummary` and `test_story_is_created_without_mergers_after_keeper_restarts`** no longer expect a failure. The first now also requires the whole
+migration, and the second a deletion. Their faults are unchanged. Not reviewed.
+
+**The simulation's checkers** accept `CHRONICLE/` in `skipped_stories` as the report of a deleted story of that chronicle. With tiny packs, one seed retired a story and then read its chronicle while the
+archive was down. The reader reported the registry, as [designed](retired-stories.md), but the manual did not say so. No live story may be omitted that way:
+`AcceptsTheRegistryAsTheReportOfADeletedStoryOnly`. Reviewed: it is as strict for live stories.
+
 **`test_mcp_server.py`** limits every reply to 65,536 bytes instead of 70,000, and expects the new tool `get_list_page`. `test_size_limit_includes_skipped_stories` is no longer expected to fail, and also checks
 the pages of events, rows and skipped stories. Reviewed: stricter.
 
@@ -192,6 +199,8 @@ the pages of events, rows and skipped stories. Reviewed: stricter.
 ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Reviewed: as strict.
 
 **`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
+
+**`FakeMember` in `gateway_load_test.cc`** waits for the last brace of a request. It parsed a nested one too early if the network split it there. No assertion changed. Not reviewed.
 
 **`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
 Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.

@@ -5,14 +5,16 @@
 #include "client/read/membership/story_set.h"
 #include "core/logging.h"
 #include "core/names.h"
+#include "schema/retirement_bounds.h"
 
 namespace storylog {
 namespace {
 
-// Returns whether each registered story whose path has no record was retired, or lost in a recovery, by `start`.
-bool have_unrecorded_stories_ended(const ListStoryRecordsReply& reply, Timestamp start) {
-  const auto has_retired_by_start = [start](const StoryRecord& record) {
-    return is_registry_path(record.story.path) && record.deleted_at <= start;  // See get_retired_through.
+// Returns whether each story that was registered below `lost_through`, and whose path has no record, was retired, or
+// lost in a recovery, by `start`.
+bool have_unrecorded_stories_ended(const ListStoryRecordsReply& reply, Timestamp lost_through, Timestamp start) {
+  const auto has_retired_by_start = [=](const StoryRecord& record) {
+    return is_registry_path(record.story.path) && get_retired_through(record, lost_through) <= start;
   };
   return std::ranges::any_of(reply.records, has_retired_by_start) &&
          std::ranges::all_of(reply.unknown_ranges, [start](const TimeRange& range) { return range.end <= start; });
@@ -63,7 +65,7 @@ void MemberTable::apply_entry(Timestamp timestamp, const RegistryEntry& entry) {
 }
 
 void MemberTable::apply_records(const ListStoryRecordsReply& reply, Timestamp frontier, Timestamp lost_through) {
-  if (have_unrecorded_stories_ended(reply, stories_.parameters_.start.timestamp)) {
+  if (have_unrecorded_stories_ended(reply, lost_through, stories_.parameters_.start.timestamp)) {
     // The replaced range may have the tombstones of the stories without a record.
     std::set<std::string_view> paths;
     for (const StoryRecord& record : reply.records) paths.insert(record.story.path);
@@ -71,15 +73,15 @@ void MemberTable::apply_records(const ListStoryRecordsReply& reply, Timestamp fr
                   [&](const auto& entry) { return !paths.contains(entry.second.source.get_story_path()); });
   }
   for (const StoryRecord& record : reply.records) {
-    is_registry_path(record.story.path) ? report_retired_stories(record, frontier)
+    is_registry_path(record.story.path) ? report_retired_stories(record, frontier, lost_through)
                                         : apply_record(record, frontier, lost_through);
   }
 }
 
 // Their records are gone, and the replaced range may have had their entries.
-void MemberTable::report_retired_stories(const StoryRecord& registry, Timestamp frontier) {
+void MemberTable::report_retired_stories(const StoryRecord& registry, Timestamp frontier, Timestamp lost_through) {
   const ReadParameters& parameters = stories_.parameters_;
-  const Timestamp retired_through = registry.deleted_at;  // See get_retired_through.
+  const Timestamp retired_through = get_retired_through(registry, lost_through);
   if (std::max(parameters.start.timestamp, frontier) >= std::min(retired_through, parameters.end) ||
       scope_ == Scope::kWatchedPaths)
     return;
