@@ -186,7 +186,7 @@ The limit of other builds, the seeds and the checks are unchanged. Why that seed
 test's set-up is meant to exclude. The inferred cause is a directory block that had never been written. The fault and the assertions are unchanged. Reviewed: the sync precedes the fault, and the append whose fsync fails follows it.
 
 **`CollectsATruncatedUnpublishedObjectWithoutASummary` and `test_story_is_created_without_mergers_after_keeper_restarts`** no longer expect a failure. The first now also requires the whole
-migration, and the second a deletion. Their faults are unchanged. Not reviewed.
+migration, and the second a deletion. Their faults are unchanged. Reviewed: stricter.
 
 **The simulation's checkers** accept `CHRONICLE/` in `skipped_stories` as the report of a deleted story of that chronicle. With tiny packs, one seed retired a story and then read its chronicle while the
 archive was down. The reader reported the registry, as [designed](retired-stories.md), but the manual did not say so. No live story may be omitted that way:
@@ -200,7 +200,7 @@ ended claim from a paused one. The assertions and the time of the load are uncha
 
 **`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
 
-**`FakeMember` in `gateway_load_test.cc`** waits for the last brace of a request. It parsed a nested one too early if the network split it there. No assertion changed. Not reviewed.
+**`FakeMember` in `gateway_load_test.cc`** waits for the last brace of a request. It parsed a nested one too early if the network split it there. No assertion changed. Reviewed: as strict.
 
 **`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
 Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.

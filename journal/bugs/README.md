@@ -6,6 +6,7 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
+- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A merger that is cut off during `accept-loss` returns the lost events from its cache
 - [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers freezes most partitions again
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
@@ -223,7 +224,6 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [resumed-follow-fails-before-loss](resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [selection-across-a-loss](selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
-- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A repeated summary was complete after `accept-loss`
 - [status-forgets-lost-object](status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 
 ## The stories of a read, and deletions

@@ -1,6 +1,6 @@
 # A repeated summary was complete after `accept-loss`
 
-**Found by** an independent tester, once. It was reproduced in the simulator and fixed before 0.5.0 was released.
+**Found by** an independent tester, once. It was reproduced in the simulator and fixed before 0.5.0 was released, except for [one case](#what-remains).
 
 **Symptom.** After `story accept-loss` had given up a pack, a session that had summarized the story before got the same rows again, marked complete. A replay was `DATA_LOSS`.
 The rows were those of the events that the story once had. But the command frees the lost events' ids, so a summary could then count an event together with its repetition.
@@ -19,13 +19,19 @@ test judged that a wrong answer. The rows of the old range are the final ones, b
 
 | Option | Verdict |
 |---|---|
-| Repeat the request until each merger has replied | Does nothing while the cut lasts, and ends with its sender |
+| **`RefreshAnnouncer` repeats the request until each merger has replied** | Chosen for replays, which that merger served from its block cache. It does nothing while the cut lasts, and ends with its sender |
+| Require a recent record for every read | An etcd read for each story that is polled, and a delay of all reads while etcd is down |
 | Fail the command until then | A dead merger is the usual reason for the command |
 | **`RecordValidator`: a summary needs a record that is at most 2 s old** | Chosen. That is how long the command waits for a silent merger. It costs one batched etcd read for each story, merger and 2 s of summaries |
 
 If no merger reaches etcd or a coordinator, a repetition waits for its `timeout` and then reads all events. Without mergers it fails after two timeouts instead of one.
-A coordinator's mirror counts as a refresh, so a merger and a coordinator that are cut off together can still confirm the old rows until the cut ends. A replay is unchanged: it notices the missing file,
-unless the merger has cached all of the blocks that it needs.
 
-**Test.** `SummaryTest.NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss`. Without the fix, two of three mergers confirmed the lost range.
-`MergerThatMissedAnAcceptedLossSummarizesNoLostRange` and `IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator`.
+**Tests.** `SummaryTest.NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss`. Without the fix, two of three mergers confirmed the lost range.
+`MergerThatMissedAnAcceptedLossSummarizesNoLostRange` and `IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator`. The first fails without the validator.
+`MergerThatMissedAnAcceptedLossServesNoCachedBlocks` fails without the repeated request.
+
+## What remains
+
+While the cut lasts, a merger that has cached all blocks of a read still returns their events, to a replay or a summary. That test expects this failure. By reading, it does so after the cut too if the announcing merger
+has restarted meanwhile, and a coordinator that is cut off with it can supply an outdated record. The merger cannot tell the cut from an outage of etcd and the coordinators, in which reads must continue.
+A complete fix is the second option above: the keeper that stores a repeated id reports the acceptance, and the client passes it on. That needs two new fields.

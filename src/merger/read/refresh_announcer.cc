@@ -16,11 +16,12 @@ void RefreshAnnouncer::announce_change(StoryId story, const Task& on_done) {
   for (const NodeStatus& merger : tiers_.directory.get_mergers())
     merger.is_live ? live_mergers.push_back(merger.node) : add_to_backlog(merger.node.name, story);
   const auto send_request = [=, this](size_t index, const Task& on_replied) {
-    tiers_.get_rpc_client().call(live_mergers[index].address, RefreshCatalogRecordRequest{story}, kMaxCatalogRecordAge,
-                                 [this, story, on_replied, name = live_mergers[index].name](const Result<EmptyReply>& reply) {
-                                   if (!reply) add_to_backlog(name, story);
-                                   on_replied();
-                                 });
+    tiers_.get_rpc_client().call(
+        live_mergers[index].address, RefreshCatalogRecordRequest{story}, kMaxCatalogRecordAge,
+        [this, story, on_replied, name = live_mergers[index].name](const Result<EmptyReply>& reply) {
+          if (!reply) add_to_backlog(name, story);
+          on_replied();
+        });
   };
   run_concurrent_loop(tiers_.runtime, live_mergers.size(), SIZE_MAX, send_request, on_done);
 }

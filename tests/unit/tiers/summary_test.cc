@@ -1,5 +1,6 @@
 // A summary equals one that is computed from the appended events, in every tier and after every change of the story.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/read/shared_read_state.h"
 #include "client/read/summary_reader.h"
@@ -379,7 +380,8 @@ TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
   EXPECT_TRUE(!after_cut && after_cut.error().code == ErrorCode::kDataLoss);
 }
 
-TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocksAfterTheCut) {
+// The expected failure is in journal/bugs/stale-summary-after-accepted-loss.md.
+TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
   create_stories();
   archive_rounds(5, 50);
   const Extent lost = get_catalog_record().extents.at(2);
@@ -397,6 +399,8 @@ TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocksAfterTheCu
   acceptance.object_keys = {make_archive_key(lost)};
   send_request(acceptance);
   simulator_.run_for(10s);
+  const bool is_served_during_cut = read_range().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served_during_cut), "is_served_during_cut");
   simulator_.get_network().heal_all();
   simulator_.run_for(5s);
   const Result<ReadTierReply> reply = read_range();
