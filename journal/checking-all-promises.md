@@ -24,3 +24,14 @@ A round also waits until it has a record for each planted violation, which shows
 ## Runs
 
 The first run found an error of the checker: `connect` may be `UNAUTHENTICATED` if the token has expired by then. That refusal is now compared with the expiry like any other.
+Two more rounds ended because the program was linked again while they ran, and passed when their seeds were repeated.
+
+Eighteen rounds with `--secure --upgrade` then passed, two of them with MinIO, on a machine with a load average of 70 to 160. Seventeen had 120 s of faults and stored 1.1 to 1.6 million events each.
+Each detected all 20 planted violations, and none found a bug of the product. Such a round takes about four and a half minutes.
+
+| Also tried, by scripts of their own | Result |
+|---|---|
+| A paused lease and a lost log, followed by eight random faults and the acceptance | 120 sequences passed. `ClaimLossSequenceTest` keeps four |
+| A token's expiry during follows, an HTTP upload, a keep-alive, a spooled writer, and an outage of etcd and the coordinators | Each was refused, and the upload stored no later event |
+| 60 rotations in 11 s under a follow and a fenced writer, by a symbolic link and by overwriting | No error, gap or repeat |
+| 600 concurrent creations and their deletion; line breaks in names; a secret as a token's id | Every change has its audit line, and no line is forged or has the secret |
