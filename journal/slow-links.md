@@ -46,6 +46,19 @@ A build read for 2 s, and a built range was dropped after waiting 30 s for an ea
 A story now starts no later range while a built one has waited for 5 s, a single range is read for 8 s, and the builds' timeout doubles when it is exceeded.
 In the simulator, three mergers with 20 Mbit/s merge 120 MB in 114 s, or in 164 s with round trips of 300 ms. One link would carry those bytes in 48 s, so builds still waste over half of it.
 
+That time depends on the schedule. `ALargeBacklogIsMergedOverTheMergersLinks` allows 212 s with 20 Mbit/s and 300 ms. These are its seeds 1 to 12:
+
+| Variant | Seconds | Seed 1, the test's | Above the limit |
+|---|---|---|---|
+| Before the [story set](story-set.md) and the keepers' watch of the nodes, which changed every schedule | 136-215 | 140 | 1 |
+| With them | 140-310 | 226 | 2 |
+| And a builds' timeout of 160 s | 130-217 | 215 | 2 |
+| And a timeout that grows fourfold | 137-235 | 201 | 2 |
+| And built ranges that wait 300 s for publication | 124-374 | 316 | 2 |
+| And both the 160 s and the 300 s | 122-219 | 189 | 1 |
+
+The guess that repeated builds explain the slow schedules was wrong: with both long timeouts, no build times out, and seeds 1 and 8 stay slow. No variant was kept, and the cause is unknown.
+
 ## Jumbo frames
 
 An echo of 9,216 bytes for every keeper, paused after a slow one, made 8 of 400 schedules of `LowBandwidthLeader` freeze for 303 to 350 ms. The first echo on the slow link
