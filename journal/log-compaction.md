@@ -25,6 +25,10 @@ It needs only their effect, and that of a published event is to raise its shard'
 - A file is rewritten when over half of its event bytes are published, which bounds the copying, or when one of its shards has ended.
 - The first version started at an age of 90 s. A recycled file keeps its previous content for another round, which adds up to 306 s, and the manual promises 5 minutes. It starts at 75 s.
 - A small last file is extended instead of followed by another. At first that also applied to a file at its size limit, which is low if little of the reserve is free, so each rewrite added one entry. A test that took 22 s instead of 0.3 s showed it.
+- Compaction runs in log order, so a pause at mostly open events also keeps every later entry. At first it paused at any resource level but the normal one, so a nearly full index kept
+  deleted stories for an hour although the disk had room (`NearlyFullIndexTest`). It also paused at its own compacted files, which are mostly open events, after a restart or when it extended one
+  (`CompactionContinuesAfterARestartWithANearlyFullDisk`). It now pauses only for a first copy on a nearly full disk. Without that pause, the copies could fill every keeper's reserve before any shared file is free.
+- A recovery reads the keepers' trim points from the newest 256 MiB of the WAL, by file number. After a restart, those could all be compacted files with old entries, so such files no longer count (`LoggedTrimPointsTest`).
 
 `separate_late_event`, `LogRelocation` and the claims' `prepare_entry` are deleted. While a snapshot cannot be trimmed, the leader logs one a minute, instead of up to two.
 

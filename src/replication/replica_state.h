@@ -93,6 +93,7 @@ struct ReplicationContext {
   ResourceLevel resource_level = ResourceLevel::kNormal;
   bool must_remove_replicas = false;
   bool is_needed_while_exhausted = false;
+  bool has_spare_disk_space = true;  // For two WAL files, above the reserve.
   DiskReserve disk_reserve;
   bool is_cpu_saturated = false;
   Duration follower_latency{};

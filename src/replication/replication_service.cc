@@ -212,7 +212,8 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
 
   void manage_disk_space() {
     host_.set_missing_log_bytes(context_.resource_level == ResourceLevel::kExhausted ? poll_missing_log_bytes() : 0);
-    context_.wal.set_preallocation(host_.has_disk_space(2 * context_.options.wal_file_bytes));
+    context_.has_spare_disk_space = host_.has_disk_space(2 * context_.options.wal_file_bytes);
+    context_.wal.set_preallocation(context_.has_spare_disk_space);
     if (context_.must_remove_replicas && replicas_.empty()) context_.wal.discard_all_records();
     if (context_.disk_reserve.used_bytes > 0) context_.wal.delete_spare_files(context_.disk_reserve.used_bytes);
     context_.wal.collect_unreferenced_files();

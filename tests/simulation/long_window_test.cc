@@ -4,6 +4,7 @@
 
 #include "client/claims/claim_call.h"
 #include "client/read/range_reader.h"
+#include "runtime/files.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
 #include "simulation/harness/cluster_operator.h"
@@ -18,7 +19,14 @@ constexpr const char* kStory = "late/story";
 
 class LongWindowTest : public testing::Test {
  protected:
-  LongWindowTest() { simulator_.run_for(10s); }
+  // A shard may hold the events that a version before 0.5.0 accepted an hour ahead.
+  explicit LongWindowTest(const KeeperOptions& keeper_options = {.max_timestamp_lead = 1h})
+      : scenario_{.keeper_count = 3,
+                  .coordinator_count = 1,
+                  .merger_count = 2,
+                  .node_options = {.data_directory = "/data", .keeper = keeper_options}} {
+    simulator_.run_for(10s);
+  }
 
   template <typename Request>
   typename Request::Reply call_coordinator(const Request& request) {
@@ -104,11 +112,7 @@ class LongWindowTest : public testing::Test {
   }
 
   Simulator simulator_;
-  // A shard may hold the events that a version before 0.5.0 accepted an hour ahead.
-  const Scenario scenario_{.keeper_count = 3,
-                           .coordinator_count = 1,
-                           .merger_count = 2,
-                           .node_options = {.data_directory = "/data", .keeper = {.max_timestamp_lead = 1h}}};
+  const Scenario scenario_;
   WorkloadState workload_;
   SimulatedCluster cluster_{simulator_, scenario_, workload_};
   ClusterOperator operator_{simulator_, cluster_};
@@ -303,6 +307,61 @@ TEST_F(LongWindowTest, EarlierEventRetainsNoMergedEventsOfAShorterLongWindow) {
   ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
   simulator_.run_for(4min);
   EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+}
+
+// The log starts with open events that take 82% of the index, so every keeper is at ResourceLevel::kLow.
+class NearlyFullIndexTest : public LongWindowTest {
+ protected:
+  static constexpr size_t kOpenEventCount = 18'000;
+
+  NearlyFullIndexTest() : LongWindowTest({.index_bytes = 2 * kMiB}) {}
+
+  void SetUp() override {
+    partition_ = create_story(kStory, 1h).shards.front().partition;
+    StoryWriter writer(session_, kStory, {});
+    size_t stored_count = 0;
+    for (size_t count = 0; count < kOpenEventCount; ++count)
+      writer.append_event({}, [&](const AppendResult& result) { stored_count += result ? 1 : 0; });
+    ASSERT_TRUE(simulator_.run_until([&] { return stored_count == kOpenEventCount; }));
+  }
+
+  PartitionId partition_;
+};
+
+TEST_F(NearlyFullIndexTest, OpenEventsDoNotDelayTheErasureOfADeletedStory) {
+  constexpr std::string_view kPayload = "a secret payload";
+  const StoryDescriptor story = create_story_in_partition(partition_, 15ms);
+  ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  call_coordinator(DeleteStoryRequest{story.path, story.id});
+  ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+  simulator_.run_for(5min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+  EXPECT_THAT(*replay_ids({}), testing::SizeIs(kOpenEventCount));
+}
+
+TEST_F(LongWindowTest, CompactionContinuesAfterARestartWithANearlyFullDisk) {
+  constexpr std::string_view kPayload = "a secret payload";
+  constexpr uint64_t kCapacityBytes = 64 * kMiB;  // Half of it is the reserve.
+  const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 15ms);
+  std::string open_payload(200 * kKiB, '\0');
+  std::ranges::generate(open_payload, [this] { return session_.get_runtime().generate_random(); });
+  ASSERT_TRUE(append_event(kStory, {.payload = open_payload, .operation_id = "kept"}));
+  simulator_.run_for(3min);
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    SimulatedMachine& machine = cluster_.get_host(name).machine;
+    machine.cut_power();
+    FileSystem& file_system = machine.start_process().get_file_system();
+    const uint64_t filler_bytes = kCapacityBytes * 2 / 5 - machine.get_disk().get_used_bytes();
+    ASSERT_TRUE(write_file_atomically(file_system, "/data/filler", std::string(filler_bytes, '\0')));
+    machine.get_disk().get_faults().capacity_bytes = kCapacityBytes;
+  }
+  simulator_.run_for(10s);
+  ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  call_coordinator(DeleteStoryRequest{story.path, story.id});
+  ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
+  simulator_.run_for(5min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+  EXPECT_THAT(*replay_ids({}), ElementsAre("kept"));
 }
 
 // Most entries have events of a busy story, and then an event of a story with a long window.

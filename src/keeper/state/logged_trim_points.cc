@@ -1,5 +1,7 @@
 #include "keeper/state/logged_trim_points.h"
 
+#include <algorithm>
+
 #include "core/compressed_blocks.h"
 #include "core/serialization.h"
 #include "keeper/state/entry_format.h"
@@ -35,7 +37,9 @@ std::map<StoryId, Timestamp> read_logged_trim_points(FileSystem& file_system, co
     const Result<WalFileScan> scan =
         content ? scan_wal_file(*content, compute_wal_file_salt(cluster, file->number)) : content.error();
     if (!scan || scan->records.empty()) continue;
-    read_bytes += content->size();
+    // A compacted file has old entries, although its number may be higher than that of the newest ones.
+    if (std::ranges::any_of(scan->records, [](const ScannedWalRecord& scanned) { return bool(scanned.record.epoch); }))
+      read_bytes += content->size();
     for (const auto& [record, payload_offset] : scan->records) {
       const std::string_view stored = std::string_view(*content).substr(payload_offset, record.payload_size);
       if (record.encoding == WalEncoding::kPlain) {

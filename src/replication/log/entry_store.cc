@@ -198,6 +198,11 @@ void EntryStore::trim_entries(LogIndex snapshot_index) {
       scope_.bind([this, location, entries = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
 }
 
+bool EntryStore::is_compacted_copy(LogIndex index) const {
+  const EntryPointer entry = find_entry(Epoch(), index);
+  return entry && !entry->record.epoch && (entry->location.file->is_compacted || entry->location.file->is_recovered);
+}
+
 std::optional<Timestamp> EntryStore::find_clock(LogIndex index) const {
   const EntryPointer entry = find_entry(Epoch(), index);
   return entry ? std::optional(entry->record.clock) : std::nullopt;

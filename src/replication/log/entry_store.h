@@ -42,6 +42,8 @@ class EntryStore {
   // If the trim index is among them, the file also gets the trim record.
   void replace_entries(std::vector<LogEntry> entries, Callback<void> callback);
   bool has_trim_record_in_shared_file() const { return trim_record_.file && !trim_record_.file->is_compacted; }
+  // Returns whether a compaction wrote the committed entry. Any copy that an earlier process wrote counts.
+  bool is_compacted_copy(LogIndex index) const;
   // Returns the clock of the committed entry.
   std::optional<Timestamp> find_clock(LogIndex index) const;
   // Returns the commit index in the record of the committed entry, or 0 if it is absent or a copy.

@@ -4,6 +4,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "core/resource_share.h"
 
 namespace storylog {
 namespace {
@@ -83,8 +84,11 @@ void LogCompaction::compact_entries(const Result<std::vector<LogEntry>>& entries
     if (run.end_index >= job_->required_end_index &&
         (is_job_full() || entry.clock > state_.applied_clock - get_min_age()))
       return write_file();
+    const uint64_t previous_retained_bytes = run.retained.size_bytes;
     EntryContent content = state_machine_.compact_entry(entry, run.retained);
     job_->input_bytes += entry.content.get_stored_bytes().size();
+    if (state_.store.is_compacted_copy(entry.index))
+      job_->moved_bytes += run.retained.size_bytes - previous_retained_bytes;
     run.size_bytes += kWalRecordHeaderBytes + content.get_stored_bytes().size();
     // An unchanged payload is part of a larger buffer, and an uncompressed one is not needed.
     SharedBytes& stored_bytes = content.is_compressed() ? content.compressed_payload : content.payload;
@@ -110,8 +114,10 @@ bool LogCompaction::is_job_full() const {
 // worthwhile only if the disk has room for both copies.
 bool LogCompaction::should_postpone_job() const {
   const RetainedEvents& retained = job_->run.retained;
+  const bool has_disk_space =
+      state_.context.resource_level == ResourceLevel::kNormal || state_.context.has_spare_disk_space;
   const uint64_t copied_bytes =
-      state_.context.resource_level == ResourceLevel::kNormal ? retained.overdue_bytes : retained.size_bytes;
+      has_disk_space ? retained.overdue_bytes : compute_free_amount(retained.size_bytes, job_->moved_bytes);
   return job_->run.end_index > job_->required_end_index && copied_bytes > job_->input_bytes / 2 &&
          copied_bytes > kMinRunBytes;
 }

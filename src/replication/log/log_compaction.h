@@ -39,6 +39,7 @@ class LogCompaction {
     LogIndex required_end_index = 0;  // The job replaces the runs below it, and may end at any entry from there on.
     LogIndex max_end_index = 0;
     uint64_t input_bytes = 0;
+    uint64_t moved_bytes = 0;  // Of the retained events that come from a compacted file, which the job deletes.
     std::vector<LogEntry> entries;
   };
 
