@@ -5,7 +5,11 @@
 namespace storylog::bench {
 namespace {
 
-constexpr Duration kCreationPollInterval = 50ms;
+// With very many stories, the polls would otherwise be most of the coordinators' load.
+Duration compute_creation_poll_interval(const Workload& workload) {
+  constexpr uint64_t kMinLargeStoryCount = 10'000;
+  return workload.story_count < kMinLargeStoryCount ? 50ms : static_cast<int64_t>(workload.story_count) * 200us;
+}
 
 bool is_story_missing(const Result<EventBatch>& batch) { return !batch && batch.error().code == ErrorCode::kNotFound; }
 
@@ -47,7 +51,7 @@ void StoryFollower::start_run() {
   const Duration first_append_time = campaign_start == run.campaign_starts_by_story.end()
                                          ? run.load_start
                                          : run.get_measurement_start() + campaign_start->second;
-  poll_timer_->start(context_.get_delay_until(first_append_time + kCreationPollInterval),
+  poll_timer_->start(context_.get_delay_until(first_append_time + compute_creation_poll_interval(context_.workload)),
                      [this] { poll_missing_story(); });
 }
 
@@ -92,7 +96,7 @@ void StoryFollower::poll_missing_story() {
     } else if (have_appends_ended) {
       state_ = State::kNeverCreated;
     } else {
-      poll_timer_->start(kCreationPollInterval, [this] { poll_missing_story(); });
+      poll_timer_->start(compute_creation_poll_interval(context_.workload), [this] { poll_missing_story(); });
     }
   });
 }

@@ -10,6 +10,19 @@ namespace {
 constexpr Duration kPeerTimeout = 1s;
 constexpr size_t kMaxPageRecordCount = 500;
 constexpr size_t kMaxExaminedRecordCount = 50'000;
+constexpr size_t kMaxSortedChangeCount =
+    8 * kMaxPageRecordCount;  // For more, one scan costs less than a sort per page.
+
+void add_changed_entries(std::vector<const StoryCache::KeyedEntry*> entries, const std::string& start_key,
+                         ListStoryChangesReply& reply) {
+  std::erase_if(entries, [&](const auto* entry) { return entry->first < start_key; });
+  std::ranges::sort(entries, {}, &StoryCache::KeyedEntry::first);
+  if (entries.size() > kMaxPageRecordCount) {
+    reply.next_key = entries[kMaxPageRecordCount]->first;
+    entries.resize(kMaxPageRecordCount);
+  }
+  for (const auto* entry : entries) reply.versions.push_back({entry->second.record, entry->second.revision});
+}
 
 }  // namespace
 
@@ -70,7 +83,12 @@ ListStoryChangesReply CacheExchange::make_changes_reply(const ListStoryChangesRe
   if (confirmation.start_time != MonotonicTime::min())
     reply.confirmation_age = std::max<Duration>(arrival_time - confirmation.start_time, 0s);
   if (reply.revision <= request.known_revision) return reply;
-  if (stories_.has_retirement_after(request.known_revision)) reply.unchanged.emplace();
+  if (stories_.has_retirement_after(request.known_revision)) {
+    reply.unchanged.emplace();
+  } else if (auto changed = stories_.list_changed_entries(request.known_revision, kMaxSortedChangeCount)) {
+    add_changed_entries(std::move(*changed), request.start_key, reply);
+    return reply;
+  }
   const auto& entries = stories_.get_records().get_entries();
   size_t examined_count = 0;
   for (auto entry = entries.lower_bound(request.start_key); entry != entries.end(); ++entry) {

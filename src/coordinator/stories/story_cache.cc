@@ -125,7 +125,18 @@ const StoryRecord* StoryCache::find_story(std::string_view path) const {
 
 const StoryRecord* StoryCache::find_story(StoryId story) const {
   const auto entry = records_by_id_.find(story);
-  return entry == records_by_id_.end() ? nullptr : entry->second;
+  return entry == records_by_id_.end() ? nullptr : entry->second.record;
+}
+
+std::optional<std::vector<const StoryCache::KeyedEntry*>> StoryCache::list_changed_entries(Revision revision,
+                                                                                           size_t max_count) const {
+  std::vector<const KeyedEntry*> entries;
+  for (auto next = entries_by_revision_.rbegin(); next != entries_by_revision_.rend(); ++next) {
+    if (next->first.first <= revision) break;
+    if (entries.size() == max_count) return std::nullopt;
+    entries.push_back(next->second);
+  }
+  return entries;
 }
 
 uint64_t StoryCache::get_story_count(const std::string& chronicle) const {
@@ -146,8 +157,8 @@ EventTotals StoryCache::get_chronicle_totals(const std::string& chronicle) const
 
 std::vector<StoryUsage> StoryCache::list_largest_stories(size_t max_count) const {
   std::vector<std::pair<uint64_t, StoryId>> sizes;
-  for (const auto& [story, record] : records_by_id_) {
-    if (is_listed(*record)) sizes.emplace_back(get_value_or_zero(story_totals_, story).record_bytes, story);
+  for (const auto& [story, indexed] : records_by_id_) {
+    if (is_listed(*indexed.record)) sizes.emplace_back(get_value_or_zero(story_totals_, story).record_bytes, story);
   }
   std::vector<StoryUsage> stories;
   for (std::ranges::make_heap(sizes); !sizes.empty() && stories.size() < max_count; sizes.pop_back()) {
@@ -159,7 +170,14 @@ std::vector<StoryUsage> StoryCache::list_largest_stories(size_t max_count) const
 }
 
 void StoryCache::add_to_indexes(const StoryRecord& record) {
-  records_by_id_[record.story.id] = &record;
+  IndexedRecord& indexed = records_by_id_[record.story.id];
+  entries_by_revision_.erase({indexed.revision, record.story.id});
+  indexed = {&record};
+  const auto entry = records_.get_entries().find(make_story_key(record.story.path));
+  if (entry != records_.get_entries().end() && &entry->second.record == &record) {
+    indexed.revision = entry->second.revision;
+    entries_by_revision_[{indexed.revision, record.story.id}] = &*entry;
+  }
   if (is_registry_path(record.story.path) && get_retired_through(record) != Timestamp())
     retiring_registry_keys_.insert(make_story_key(record.story.path));
   if (!is_settled(record) || record.pending_retention) unsettled_stories_.insert(record.story.id);
@@ -171,7 +189,8 @@ void StoryCache::add_to_indexes(const StoryRecord& record) {
 }
 
 void StoryCache::remove_from_indexes(const StoryRecord& record) {
-  records_by_id_.erase(record.story.id);
+  if (const auto indexed = records_by_id_.extract(record.story.id))
+    entries_by_revision_.erase({indexed.mapped().revision, record.story.id});
   if (is_registry_path(record.story.path)) retiring_registry_keys_.erase(make_story_key(record.story.path));
   unsettled_stories_.erase(record.story.id);
   split_stories_.erase(record.story.id);

@@ -2,9 +2,12 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <unordered_map>
+#include <utility>
+#include <vector>
 
 #include "metadata/batching_store.h"
 #include "metadata/record_cache.h"
@@ -17,6 +20,8 @@ namespace storylog {
 // The cached StoryRecords and their indexes. Returned pointers and references are valid until the cache changes.
 class StoryCache {
  public:
+  using KeyedEntry = RecordCache<StoryRecord>::EntryMap::value_type;
+
   StoryCache(Runtime& runtime, MetadataStore& store);
 
   // Runs update_record, and yields the cached record, or null. It is no older than the result of the update.
@@ -40,6 +45,9 @@ class StoryCache {
   bool may_be_retired(std::string_view path) const;
 
   const RecordCache<StoryRecord>& get_records() const { return records_; }
+  // Returns the entries that have changed after `revision`, in no order, or nothing if there are more than `max_count`.
+  // Its cost does not depend on the number of other stories.
+  std::optional<std::vector<const KeyedEntry*>> list_changed_entries(Revision revision, size_t max_count) const;
   const StoryRecord* find_story(std::string_view path) const;
   // Finds only the newest story of each path.
   const StoryRecord* find_story(StoryId story) const;
@@ -59,13 +67,19 @@ class StoryCache {
   std::vector<StoryUsage> list_largest_stories(size_t max_count) const;
 
  private:
+  struct IndexedRecord {
+    const StoryRecord* record = nullptr;
+    Revision revision;
+  };
+
   bool apply_mutation(const std::string& path, const RecordMutation<StoryRecord>& mutation,
                       std::optional<StoryRecord>& record, Transaction& transaction) const;
   void add_to_indexes(const StoryRecord& record);
   void remove_from_indexes(const StoryRecord& record);
 
   BatchingStore store_;
-  std::unordered_map<StoryId, const StoryRecord*> records_by_id_;
+  std::unordered_map<StoryId, IndexedRecord> records_by_id_;
+  std::map<std::pair<Revision, StoryId>, const KeyedEntry*> entries_by_revision_;
   std::set<StoryId> unsettled_stories_;
   std::set<StoryId> split_stories_;
   std::set<std::string> retiring_registry_keys_;  // Of the chronicles with retired stories.
