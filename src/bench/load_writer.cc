@@ -1,4 +1,5 @@
 #include "bench/load_writer.h"
+#include "core/trace.h"
 
 #include <algorithm>
 #include <bit>
@@ -86,6 +87,7 @@ void LoadWriter::record_acknowledgement(const PendingAppend& append, const Ackno
 
   const Duration now = context_.get_time();
   const Duration latency = now - send_time;
+  TRACE("ACK", 100, latency / 1ms, "s{}", append.story_index);
   if (context_.is_measured(send_time)) context_.measurements.acknowledgement_latency.add_sample(latency);
   const bool is_hot = append.story_index == context_.workload.get_hot_story_index();
   for (IntervalMeasurements* interval : context_.find_intervals(send_time, now)) {

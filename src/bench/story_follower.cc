@@ -1,4 +1,5 @@
 #include "bench/story_follower.h"
+#include "core/trace.h"
 
 #include "core/format.h"
 
@@ -127,6 +128,7 @@ void StoryFollower::record_event(const Event& event, const PayloadHeader& header
     history_.reordered_sequences_by_writer.try_emplace(header.writer_index, header.sequence);
   }
   const Duration latency = now - header.send_time;
+  TRACE("FINAL", 100, latency / 1ms, "w{}", header.writer_index);
   if (context_.is_measured(header.send_time)) story_.time_to_final.add_sample(latency);
   for (IntervalMeasurements* interval : context_.find_intervals(header.send_time, now)) {
     if (interval != nullptr) get_follower_group(*interval).time_to_final.add_sample(latency);

@@ -50,7 +50,12 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
   }
 }
 
-void PartitionReplica::start_leading() { leadership_ = std::make_unique<Leadership>(partition_); }
+void PartitionReplica::start_leading() {
+  leadership_ = std::make_unique<Leadership>(partition_);
+  if (get_variant() == 0) return;
+  partition_.keeper.tick_selector.anticipate_takeover();
+  partition_.log.set_tick(partition_.keeper.tick_selector.get_tick());
+}
 
 void PartitionReplica::stop_leading() {
   leadership_->proposer.fail_commit_callbacks();

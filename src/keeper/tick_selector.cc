@@ -144,6 +144,12 @@ void TickSelector::change_level(size_t level_index) {
   has_exceeded_limit_ = false;
 }
 
+void TickSelector::anticipate_takeover() {
+  if (is_idle_) return;
+  utilization_ = std::min(2 * utilization_, 1.5);
+  while (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) change_level(level_index_ + 1);
+}
+
 void TickSelector::update_tick(Duration interval, double utilization, bool is_loop_bottleneck) {
   loop_bottleneck_share_ += ((is_loop_bottleneck ? 1 : 0) - loop_bottleneck_share_) / 8;
   update_averages(interval, utilization);

@@ -25,6 +25,8 @@ class TickSelector {
   // `is_loop_bottleneck`, see CpuMeter.
   void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false);
 
+  void anticipate_takeover();
+
   // Returns the tick of the log entries.
   Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
   // Returns the tick to announce to the writers of a story.

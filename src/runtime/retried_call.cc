@@ -182,7 +182,8 @@ void RetriedCall::send_attempts(std::vector<NodeEndpoint> nodes, MonotonicTime n
     }
     is_sending_ = false;
     wake_time = now + policy_.hedge_delay * (policy_.repeats_pending_attempts ? pending_count_ : 1);
-  } else if (pending_count_ > 1 && wake_time == now + policy_.hedge_delay && !policy_.has_independent_copies) {
+  } else if (pending_count_ > 1 && wake_time == now + policy_.hedge_delay && !policy_.has_independent_copies &&
+             !policy_.repeats_pending_attempts) {
     // Thousands of calls can wait for overloaded nodes. The end of an attempt continues this one at once.
     const auto newest = std::ranges::max_element(attempts_, {}, &NodeAttempts::send_time);
     wake_time = std::max(wake_time, now + (now - newest->send_time));

@@ -1,4 +1,5 @@
 #include "server/server.h"
+#include "core/trace.h"
 
 #include <atomic>
 #include <csignal>
@@ -142,6 +143,7 @@ Result<void> run_server(const ServerOptions& options) {
   const Result<LogLevel> log_level = parse_log_level(options.log_level);
   if (!log_level) return log_level.error();
   set_log_level(*log_level);
+  trace_write("name", 0, options.node.name);
   std::signal(SIGPIPE, SIG_IGN);  // The node must survive the exit of a process that collects its log.
 
   if (auto secure = check_listener_security(options, "node.listen_address", options.node.listen_address); !secure) {

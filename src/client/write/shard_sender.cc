@@ -1,4 +1,5 @@
 #include "client/write/shard_sender.h"
+#include "core/trace.h"
 
 #include <algorithm>
 
@@ -207,6 +208,7 @@ void ShardSender::handle_reply(const Attempt& attempt, const Result<AppendReply>
   if (!found_batch) return;
   const auto batch = *found_batch;
   const bool had_no_effect = reply ? reply->rejection.has_value() : reply.error().code != ErrorCode::kOutcomeUnknown;
+  TRACE("rtt", 80, (session_.get_runtime().get_monotonic_time() - attempt.send_time) / 1ms, "p{} {}", shard_.partition, !reply ? "err" : reply->rejection ? "rej" : "ok");
   if (had_no_effect) --batch->delivery.unanswered_attempt_count;
   if (batch->sequence != attempt.sequence) return;  // The attempt was superseded.
 
@@ -301,6 +303,7 @@ void ShardSender::start_recovery(Error error, Duration min_delay) {
   state_ = State::kRecovering;
   Runtime& runtime = session_.get_runtime();
   retry_time_ = runtime.get_monotonic_time() + backoff_.compute_next_delay(runtime, min_delay);
+  TRACE("retry", 0, (retry_time_ - runtime.get_monotonic_time()) / 1ms, "{}", last_error_->message);
 }
 
 void ShardSender::resend_batches() {

@@ -40,7 +40,8 @@ void AppendScheduler::start_interval(MonotonicTime now) {
                                        (chronicles_.size() > 1 || std::ranges::any_of(interval_costs_, is_low_rate));
   const bool is_loop_saturated = 1.0 * busy_time / elapsed_time >= kSaturatedUtilization;
   commit_delay_.finish_interval(!flows_.empty());
-  backlog_limit_.adjust_limit((is_loop_saturated && delays_low_rate_stories) ||
+  TRACE("limitkib", 0, flows_.empty() ? -1 : 4096.0 - backlog_limit_.get_size_bytes() / 1024, "less; busy={:.2f}", 1.0 * busy_time / elapsed_time);
+  backlog_limit_.adjust_limit((get_variant() != 2 && is_loop_saturated && delays_low_rate_stories) ||
                               (commit_delay_.is_delayed() && chronicles_.size() > 1));
   interval_costs_.clear();
   std::erase_if(chronicles_, [now](const auto& entry) {

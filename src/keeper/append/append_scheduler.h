@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "core/zstd_dictionary.h"
+#include "core/trace.h"
 #include "keeper/append/backlog_limit.h"
 #include "keeper/keeper_options.h"
 #include "keeper/work_budget.h"
@@ -24,7 +25,8 @@ struct AppendCall {
   SharedBytes compressed_records;  // The attachment, if the request is compressed.
   SharedBytes record_frames;       // This and the next are those of its DecompressedBatch.
   std::string frame_indexes;
-  SharedDictionary dictionary;  // Of `record_frames`, or null.
+  SharedDictionary dictionary;
+  double arrival = trace_now();
 
   // Approximates both the processing time and the memory of the call, in bytes.
   size_t get_cost() const { return records.size() + 256 * event_count + kKiB; }

@@ -1,4 +1,5 @@
 #include "keeper/append/appender.h"
+#include "core/trace.h"
 
 #include "core/coverage.h"
 #include "core/hash.h"
@@ -158,6 +159,8 @@ void Appender::separate_late_events(const AppendCall& call, const ShardRecord& s
 }
 
 void Appender::process_append(AppendCall call) {
+  TRACE("queue", 30, (trace_now() - call.arrival) * 1e3, "");
+  call.arrival = trace_now();
   const StoredShard* shard = require_open_shard(call);
   if (shard == nullptr) return;
   const StreamKey key(call.request.shard, call.request.writer);
@@ -228,6 +231,7 @@ void Appender::start_step(HeldAppend& held, const StoredShard& shard, IdStep ste
 void Appender::finish_lookup(HeldAppend& held, const Result<IdStep>& step) {
   STORYLOG_CHECK(held.state == HoldState::kLookingUpIds);
   held.lookup.reset();
+  TRACE("lookup", 30, (trace_now() - held.append.get_call().arrival) * 1e3, "{}", step ? "" : step.error().message);
   if (!step) return fail_id_check(held, make_unavailable_rejection(step.error().message));
   const StreamKey key = held.get_stream_key();
   start_step(held, *partition_.state.find_open_shard(key.first), *step);
@@ -235,7 +239,7 @@ void Appender::finish_lookup(HeldAppend& held, const Result<IdStep>& step) {
 }
 
 void Appender::finish_registration(HeldAppend& held, const Rejection* rejection) {
-  STORYLOG_CHECK(held.state == HoldState::kRegisteringIds);
+  TRACE("register", 30, (trace_now() - held.append.get_call().arrival) * 1e3, "{}", rejection ? rejection->message : "");
   if (rejection != nullptr) return fail_id_check(held, *rejection);
   const StreamKey key = held.get_stream_key();
   if (const StoredShard* shard = partition_.state.find_open_shard(key.first)) start_step(held, *shard, IdStep::kDone);
@@ -243,7 +247,7 @@ void Appender::finish_registration(HeldAppend& held, const Rejection* rejection)
 }
 
 void Appender::finish_expiry_check(HeldAppend& held, const Result<ExpiryStatus>& status) {
-  STORYLOG_CHECK(held.state == HoldState::kCheckingExpiry);
+  TRACE("expiry", 30, (trace_now() - held.append.get_call().arrival) * 1e3, "");
   if (!status) {
     return reject_held_append(held,
                               make_unavailable_rejection("cannot reuse an operation id: " + status.error().message));
@@ -354,6 +358,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
 void Appender::store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock,
                             const EventRefusals& refusals) {
   const AppendCall& call = append.get_call();
+  TRACE("held", 30, (trace_now() - call.arrival) * 1e3, "");
   if (shard.record.story.is_window_narrow && append.has_supplied_timestamp())
     widen_story_window(partition_, proposer_, call.request.shard);
   CheckedAppend::Decision decision = append.store_events(shard, partition_clock, refusals, proposer_);
@@ -370,6 +375,7 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
                      reply = std::move(decision.reply)](bool is_committed) mutable {
     if (!is_committed) return responder.send_error(Proposer::make_deposed_error());
     const Timestamp decision_time = std::exchange(reply.cluster_time, node.clock.get_time());
+    TRACE("commit", 50, (reply.cluster_time - decision_time) / 1ms, "");
     reply.commit_latency += reply.cluster_time - decision_time;
     // The entry's pages leave first, because its many acknowledgements can occupy the network for milliseconds.
     node.runtime.post_task(

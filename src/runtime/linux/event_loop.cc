@@ -1,4 +1,5 @@
 #include "runtime/linux/event_loop.h"
+#include "core/trace.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
@@ -169,11 +170,18 @@ bool EventLoop::prepare_sleep(MonotonicTime now) {
 MonotonicTime EventLoop::wait_for_events() {
   while (true) {
     const MonotonicTime start_time = read_monotonic_clock();
+    static thread_local MonotonicTime last_end = start_time;
+    static thread_local double last_cpu = 0;
+    timespec ts; clock_gettime(CLOCK_THREAD_CPUTIME_ID, &ts);
+    const double cpu = ts.tv_sec * 1e3 + ts.tv_nsec / 1e6;
+    TRACE("loop", 25, (start_time - last_end) / 1ms, "cpu={:.0f}", cpu - last_cpu);
+    last_cpu = cpu;
     const bool may_sleep = prepare_sleep(start_time);
     const int event_count =
         ::epoll_wait(epoll_descriptor_.get(), event_buffer_.data(), kMaxEventCount, may_sleep ? -1 : 0);
     STORYLOG_CHECK(event_count >= 0 || errno == EINTR, "epoll_wait: {}", describe_errno());
     const MonotonicTime end_time = read_monotonic_clock();
+    last_end = end_time;
     if (may_sleep) sleep_time_ += end_time - start_time;
     if (event_count < 0) continue;
     undelivered_events_ = std::span(event_buffer_).first(event_count);

@@ -1,4 +1,5 @@
 #include "storage/wal/wal.h"
+#include "core/trace.h"
 
 #include <utility>
 
@@ -242,6 +243,7 @@ void Wal::finish_active_batch(const Result<WriteOutcome>& outcome) {
   }
   Batch batch = std::exchange(active_batch_, {});
   if (!batch.writes.empty()) prepare_next_file(batch.writes.back());
+  TRACE("sync", 25, get_sync_delay() / 1ms, "off={}", batch.writes.empty() ? 0 : batch.writes.back().offset >> 20);
   record_sync_duration();
   sync_start_time_.reset();
   if (!queued_batch_.writes.empty() || !queued_batch_.waiters.empty()) schedule_batch();
