@@ -112,6 +112,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [merged-file-placement](merged-file-placement.md): Why three mergers filled their disks, and how long repairs take under faults
 - [outdated-mirrors-and-backups](outdated-mirrors-and-backups.md): What a recovery and a backup may take on trust, and what the checks cost
 - [offline-commands](offline-commands.md): Recovery, replays, verification and backups that start from the catalog
+- [many-clients](many-clients.md): What 90,000 clients and 100,000 stories cost, and what broke first
 - [million-stories](million-stories.md): Why a cluster with a million stories did not start
 - [retired-stories](retired-stories.md): Deleted stories leave etcd, and listings outlive a compaction
 - [real-object-stores](real-object-stores.md): libcurl, credentials, throttling and NFS

@@ -195,3 +195,5 @@ ended claim from a paused one. The assertions and the time of the load are uncha
 
 **`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
 Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.
+
+**`ZoneLossTest`** stalls etcd for 600 ms instead of 500, which covers an election after a cut in one direction. It is only stricter. Local clusters' etcd has an election timeout of 150 ms instead of 250, as the manual now does.

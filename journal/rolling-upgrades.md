@@ -36,7 +36,29 @@ These are the longest times to final in ms, for each of nine restarts of a machi
 | Before | 110, 92, 55 | 130, 196, 189 | 201, 196, 201 |
 | After | 71, 121, 71 | 67, 77, 86 | 62, 63, 56 |
 
-[Performance](../docs/performance.md#upgrades) has the figures of an idle machine at higher rates, which [miss the target](bugs/upgrade-delays-events.md).
+[Performance](../docs/performance.md#upgrades) has the figures of an idle machine at higher rates, some of which [miss the target](bugs/upgrade-delays-events.md).
+
+## What a delay consists of
+
+3fe0fa8e logs each slow sync, event-loop iteration, queue wait, id lookup, commit, retry and round trip, and prints those around the slowest events. All of the published runs had these logs.
+
+| Cause | Evidence | Its size, ms |
+|---|---|---|
+| The keeper that took over leads two partitions, and its loop is saturated. The restarted keeper rejoins 0.7 to 1.4 s after the stop, which changes the epoch of both again, and their backlog then queues | Most of the slowest events. The loop was 99-100% busy | Queue waits of 30 to 105 at 50,000 events/s, and up to 365 at 150,000 on the disk |
+| The shared disk stalls for all keepers and etcd at once. A change of epoch has about four syncs in sequence, and an append to a split story two commits | Simultaneous syncs of 40 to 186 ms, once 9 s after the last restart. In memory, the worst of 24 restarts took 200 ms instead of 624 | Up to 544 without a restart |
+| Without the pause, a keeper leads three partitions, and the balancer moves its shards meanwhile | The event of 1,204 ms | Up to 1,204 |
+| The handover itself | The steps' durations | 10 to 30 |
+
+The guess that restarted mergers and coordinators matter was wrong again: no id lookup near a slow event took over 41 ms. A profile of a takeover showed only 10% more CPU time than two seconds later, so it has no hidden cost.
+
+Two experiments aimed at the queue, and neither was kept. The first doubles the utilization that the tick selector assumes at each new epoch, so that writers batch at once. The second also keeps the commit backlog's limit from shrinking.
+
+| Longest time-to-final of each restart, ms | Unchanged | First | Second |
+|---|---|---|---|
+| 50,000 events/s on the disk: median; worst | 111; 227, and 126; 223 | 137; 313 | |
+| 150,000 events/s in memory, eight restarts each, in turn | 102; 196 | 100; 145 | 105; 199 |
+
+The 313 ms suggest that the unchanged code, too, can exceed the target at that load now and then. What remains to try is a later rejoin, which waits until the leader has no queue, and a successor's partitions changing their epochs one after the other.
 
 ## Freezing the protocol
 

@@ -47,9 +47,23 @@ The groups were suspected of limiting the load balancer, because one seed of `Cl
 pair cost and 1.1% without, and the worst 2.1% and 3.3%. Raising the limit to 2.5% was rejected in review. The check now covers those 16 seeds instead of four, with
 limits that the planner without the pair cost misses or just meets: a mean below 1.1%, at most two seeds at 2% or more, and none at 2.5%.
 
+## A cut in one direction
+
+One of eleven such cuts delayed events by 1.2 s, because etcd's election [began late](failover-tails.md). The old leader's heartbeats arrive until TCP's retransmission timeout, and a follower that
+has heard one later than the other refuses its pre-vote, which costs another round. `bench/elect.py` of 3fe0fa8e cuts off the leader of three etcd 3.4 members in that way, and times the election.
+
+| Election timeout | Cuts | Median, ms | Longest, ms | Above 700 ms | Other elections |
+|---|---|---|---|---|---|
+| 250 ms | 80 | 540 | 1,037 | 9 | 3 |
+| **150 ms** (chosen) | 80 | 438 | 528 | 0 | 9 |
+| 250, 150 and 100 ms at a load average near 150 | 25 each | 530, 441, 395 | 644, 669, 899 | 0, 0, 3 | 1, 0, 1 |
+
+New epochs follow an election within 55 ms, so this leaves 400 ms of slack. `ZoneLossTest` now stalls etcd for 600 ms. The whole cut was not measured again on an idle machine. The price is more elections without a failure,
+here during or after a heal. Appends do not wait for those, but creations and failovers do. The figures below, and the runs on separate machines, had 250 ms.
+
 ## Time-to-final
 
-etcd's election takes one to two timeouts, and a failover needs two writes after it. With a timeout of 500 ms, that alone could exceed a second, so the recommended one is 250 ms. The
+etcd's election takes one to two timeouts, and a failover needs two writes after it. With a timeout of 500 ms, that alone could exceed a second, so the recommended one became 250 ms. The
 heartbeat interval of 25 ms gives ten distinct random timeouts instead of five, which makes split votes rarer.
 
 In the simulator, with etcd stalled for 500 ms, the longest time-to-final was 523 to 545 ms, whether the zone was destroyed, paused or cut off. If the cut-off zone still reached etcd, it was 196 to 216 ms.

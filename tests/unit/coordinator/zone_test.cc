@@ -1,9 +1,12 @@
 // Production nodes with default settings in three zones, which lose one under load.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
+#include "node/node.h"
 #include "runtime/periodic_timer.h"
 #include "unit/coordinator/cluster_fixture.h"
 
@@ -146,10 +149,10 @@ class ZoneTest : public ClusterFixture {
     }
   }
 
-  // The longest first round of an election with the documented timeout.
+  // Above the longest measured election with the documented timeout, which follows a cut in one direction.
   void elect_etcd_leader() {
     simulator_.get_metadata().get_faults().is_stalled = true;
-    simulator_.run_for(500ms);
+    simulator_.run_for(600ms);
     simulator_.get_metadata().get_faults().is_stalled = false;
   }
 
@@ -327,6 +330,25 @@ TEST_F(ZoneTest, ClusterMovesItsCopiesOnceItsNodesHaveZones) {
   simulator_.run_for(3s);
   EXPECT_LT(get_longest_delay() / 1ms, 1000);
   RecordProperty("longest_delay_ms", std::to_string(get_longest_delay() / 1ms));
+  expect_every_event();
+}
+
+// A change of epoch needs several syncs in sequence. See journal/bugs/upgrade-delays-events.md.
+TEST_F(ZoneTest, KnownIssueGracefulStopDelaysNoEventBy300MsWhileAllDisksAreSlow) {
+  start_zones(3);
+  start_load();
+  for (Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kKeeper) host.machine.get_disk().get_faults().job_latency = {60ms, 70ms};
+  }
+  simulator_.run_for(2s);
+  ASSERT_LT(get_longest_delay() / 1ms, 300);
+  Host& host = cluster_->get_host("keeper-0");
+  bool has_stopped = false;
+  host.node->prepare_shutdown([&] { has_stopped = true; });
+  ASSERT_TRUE(simulator_.run_until([&] { return has_stopped; }));
+  stop_node(host.get_name(), 100ms);
+  simulator_.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(get_longest_delay() / 1ms, 300), "get_longest_delay");
   expect_every_event();
 }
 
