@@ -6,9 +6,9 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
+- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A merger that is cut off during `accept-loss` returns the lost events from its cache
 - [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers freezes most partitions again
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
-- [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary is never deleted
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 
 ## Expiry and id reuse
@@ -218,12 +218,12 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [long-window-after-loss](long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
 - [lost-manifest](lost-manifest.md): A lost manifest blocked its story for good
 - [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` did not give up a lost archive object whose summary existed
+- [lost-registry-range-stops-retirement](lost-registry-range-stops-retirement.md): A chronicle whose registry had a lost range kept its deleted stories' keys
 - [lost-tombstone-of-retired-story](lost-tombstone-of-retired-story.md): A lost tombstone of a retired story failed every later read of its chronicle
 - [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [resumed-follow-fails-before-loss](resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [selection-across-a-loss](selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
-- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A repeated summary was complete after `accept-loss`
 - [status-forgets-lost-object](status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 
 ## The stories of a read, and deletions
@@ -306,23 +306,27 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [archive-stall-blocks-last](archive-stall-blocks-last.md): Reads of a stalled archive blocked `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [builds-repeat-with-full-etcd](builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
-- [creation-needs-merger](creation-needs-merger.md): Creating or deleting a story can need a merger
+- [creation-needs-merger](creation-needs-merger.md): Creating or deleting a story could need a merger
+- [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary was never deleted
 - [drain-after-reboot](drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
 - [equal-timestamps](equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [full-archive-prevents-repair](full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
+- [id-lookup-waits-for-lost-mergers](id-lookup-waits-for-lost-mergers.md): An id lookup waits for each lost merger
+- [idle-pack-outlives-retention](idle-pack-outlives-retention.md): The pack of an idle story spanned more than a quarter of its retention
+- [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
+- [nearly-full-archive-stalls-deletions](nearly-full-archive-stalls-deletions.md): An archive without room for a snapshot deleted nothing
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
+- [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [segment-index-sizes](segment-index-sizes.md): A segment index dictated the size of allocations
-- [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
-- [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
-- [id-lookup-waits-for-lost-mergers](id-lookup-waits-for-lost-mergers.md): An id lookup waits for each lost merger
 - [single-upload-copy-reported-after-reboot](single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine
 - [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
 - [status-blames-healthy-merger](status-blames-healthy-merger.md): `status` reported both mergers as silent just after one was paused
+- [torn-probe-stays-unhealthy](torn-probe-stays-unhealthy.md): A torn probe object made a merger unhealthy until its restart
 - [unreported-single-copy](unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [uploads-repeat-with-full-etcd](uploads-repeat-with-full-etcd.md): Mergers repeated uploads while etcd refused writes
 - [uploads-repeat-without-etcd](uploads-repeat-without-etcd.md): Mergers repeated uploads while etcd was down
@@ -381,5 +385,4 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stuck-handoff-status](stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
-- [unreproduced-in-0.5.0](unreproduced-in-0.5.0.md): Suspicions that no tester has confirmed
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token

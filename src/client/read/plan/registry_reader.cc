@@ -15,6 +15,17 @@ namespace {
 // The confirmed time advances about once a second.
 constexpr Duration kAbsencePollInterval = 250ms;
 
+// Returns the first end of a lost range in (frontier, max_end] that has a retirement bound, or else `max_end`. No
+// record replaces the later entries of retired stories, so those are read if possible.
+Timestamp find_replaced_end(const ListStoryRecordsReply& reply, Timestamp frontier, Timestamp max_end) {
+  for (const StoryRecord& record : reply.records) {
+    for (const RetirementBound& bound : record.retirement_bounds) {
+      if (bound.created_before > frontier) return std::min(bound.created_before, max_end);
+    }
+  }
+  return max_end;
+}
+
 }  // namespace
 
 RegistryReader::RegistryReader(ReadContext& context, MemberTable& members, StoryLayout registry_layout,
@@ -85,11 +96,12 @@ void RegistryReader::open_registry(Timestamp start) {
   registry_->set_loss_handler(std::bind_front(&RegistryReader::replace_lost_range, this));
 }
 
-// The entries below `lost_through` were committed before the request, and their records before the entries.
-void RegistryReader::replace_lost_range(Timestamp lost_through) {
-  const auto on_reply = [this, lost_through](const Result<ListStoryRecordsReply>& reply) {
+// The entries below `max_end` were committed before the request, and their records before the entries.
+void RegistryReader::replace_lost_range(Timestamp max_end) {
+  const auto on_reply = [this, max_end](const Result<ListStoryRecordsReply>& reply) {
     if (!reply) return context_.fail_read(reply.error());
     const Timestamp frontier = registry_->get_frontier().timestamp;
+    const Timestamp lost_through = find_replaced_end(*reply, frontier, max_end);
     for (const TimeRange& range : reply->unknown_ranges) {
       if (range.start < lost_through)
         context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
