@@ -66,7 +66,7 @@ The [figures](../docs/performance.md#summaries) are from `bench/run summaries`, 
 | Goal | Result |
 |---|---|
 | 0.3 s for 3 million events | At the goal for a scan of 1 KB events, with medians of 0.23-0.37 s, and met with statistics or small events. 2.2 CPU-seconds on 24 threads would take 0.09 s; the remainder was not traced |
-| 1 s for 300 million | Not shown. The only figure is 1.8 s directly after the last append, with the keepers' last 5 s. The run reached its time limit before the others |
+| 1 s for 300 million | Met, with 0.2 s after a restart and 0.1 s later, on 10 cores. It took 1.5 s directly after the last append, with the keepers' last 5 s, and 9.5 s with buckets of 1 s, which need a scan |
 | 20 ms for a repetition | Met, with 2-8 ms, except on the command line, which has no session to keep |
 | No effect on the live p99 | Missed on one shared machine: 6.6-7.0 ms rose to 12-13 ms in three alternating pairs. The nice value cannot protect a core's sibling thread or the memory bus, which is the suspected cause. Separate machines were not measured |
 
