@@ -54,6 +54,21 @@ no difference and no error. The hot story's p99 until final was 30 to 66 ms.
 
 Three rounds of 100 s on a directory (seeds 9011-9013) and three on MinIO (9001-9003) passed, each with about 450,000 events. MinIO was killed, and its newest files were deleted or truncated meanwhile.
 
+Later, at 2,000 events/s and a load average above 100 on 32 cores, three more rounds passed on a directory (9111-9113), and two on MinIO (9102, 9103). Two failed on MinIO. Seed 9101 first
+found a [torn probe](bugs/torn-probe-stays-unhealthy.md). After that fix, it and seed 9104 timed out, because `archived_through` was two minutes behind. Both make each merge of 200 or 50 ms a permanent pack,
+and MinIO steadily took 27 and about 75 packs a second, so the inferred cause is the machine's load. They were not run on an idle one. A first attempt at these rounds lacked the library that stalls fsyncs, so its simulated power
+loss of all nodes discarded synced data, which the cluster reported as `DATA_LOSS`.
+
+## The soak
+
+`bench/run pack-soak` ran for an hour, which corresponds to four days, with 3.6 million events in 20 Zipf stories. It wrote 28,300 packs of 3,425 MiB, and 4,861 of 1,714 MiB remained: an amplification of 2.0,
+against a limit of 2.2. No append failed, no replay differed, and no garbage was left after the load or after the deletion of the stories.
+
+## Seeds with tiny packs
+
+2,500 seeds of the planned 5,000 ran with permanent packs of 1 byte to 64 KiB. One failed, because the [checker](changed-tests-0.5.0.md) did not know how a read reports a retired story. None found a fault in packs.
+
 ## Not measured
 
-Packs of full size in these checks, real S3, and an id index of 200 million ids.
+Packs of full size in these checks, real S3, and an id index of 200 million ids. `bench/run id-index large` stored that many, but reached its time limit of nine minutes during its lookups, on 10 cores.
+With 2.4 million ids, a retry read 1.1 blocks, and a new holder copied its index while the archive was unmounted.
