@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     actions.add_parser("delete", help=delete_servers.__doc__)
     run = actions.add_parser("run", help="Runs a campaign start with faults, and samples resource usage.")
     run.add_argument("--scale", type=float, help="share of the full load; by default, that of the keepers in 80")
-    run.add_argument("--setup-seconds", type=int, default=12, help="time for the clients to start and connect")
+    run.add_argument("--setup-seconds", type=int, default=25, help="time for the clients to start and connect")
     run.add_argument("--warmup-seconds", type=int, default=15)
     for phase, seconds in DEFAULT_PHASE_SECONDS.items():
         option = f"--{phase.rpartition('/')[2]}-seconds"
