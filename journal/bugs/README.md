@@ -37,6 +37,7 @@ Nodes inferred an expiry from their own clocks and cached retentions. [committed
 - [resend-repeats-expired-event](resend-repeats-expired-event.md): `resend` stored an expired event again, after later ones
 - [restart-with-clocks-behind](restart-with-clocks-behind.md): A restart with clocks behind repeated the time in which etcd was down
 - [resumed-coordinator-expiry](resumed-coordinator-expiry.md): A resumed coordinator returned an event that had expired through another
+- [resumed-follow-skips-after-suspension](resumed-follow-skips-after-suspension.md): A resumed follow silently skipped events that expired when a loss was accepted
 - [stale-retention-horizon](stale-retention-horizon.md): A cached retention kept appends from being retried
 - [surviving-coordinator-downtime](surviving-coordinator-downtime.md): A downtime counted towards retention if one coordinator outlasted it
 - [unsaved-running-time-lost](unsaved-running-time-lost.md): Events that expired while etcd refused writes return after the coordinators restart

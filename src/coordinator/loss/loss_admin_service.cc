@@ -249,13 +249,14 @@ void LossAdminService::allow_claims(const std::string& path, Timestamp max_loss_
     const AcceptShardLossRequest request{.max_loss_time = max_loss_time, .may_have_lost_range = may_have_lost_range};
     call_open_shards(context_.session, shards, request, callback);
   };
-  driver_.change_story(path, resume_retention, StoryDriver::Wait::kUntilSettled,
-                       [=, this](const Result<StoryRecord>& record) {
-                         if (!record) return callback(record.error());
-                         if (!is_active(*record))
-                           return callback(make_missing_story_error(record->story.path, &*record));
-                         check_unreported_loss(*record, std::bind_front(call_shards, record->shards));
-                       });
+  const auto on_settled = [=, this](const Result<StoryRecord>& record) {
+    if (!record) return callback(record.error());
+    if (!is_active(*record)) return callback(make_missing_story_error(record->story.path, &*record));
+    check_unreported_loss(*record, std::bind_front(call_shards, record->shards));
+  };
+  driver_.change_retention(path, resume_retention, [=, this](const Result<StoryRecord>& record) {
+    record ? driver_.read_story(path, StoryDriver::Wait::kUntilSettled, on_settled) : on_settled(record);
+  });
 }
 
 // A single shard has all unpublished ids in memory, until a watermark that also reports their loss.

@@ -2,6 +2,7 @@
 #include "client/read/range_reader.h"
 #include "client/read/read_position.h"
 #include "coordinator/stories/membership_service.h"
+#include "core/serialization.h"
 #include "metadata/retention.h"
 #include "schema/protocol/admin_messages.h"
 #include "simulator/seeded_random.h"
@@ -56,6 +57,14 @@ class ExpiredResumptionTest : public TierCluster, public testing::WithParamInter
     }));
   }
 
+  // Has the effect of a restore on the story's record.
+  void suspend_retention() {
+    const std::string key = make_story_key(kStoryPath);
+    auto record = *deserialize_versioned<StoryRecord>(simulator_.get_metadata().get_key(key).value().value);
+    record.is_retention_suspended = true;
+    simulator_.get_metadata().put_key(key, serialize_versioned(record));
+  }
+
   void wait_until_deleted(Timestamp timestamp) {
     for (int round = 0; get_catalog_record().expired_through < timestamp; ++round, simulator_.run_for(10s))
       ASSERT_LT(round, 100);
@@ -96,6 +105,16 @@ TEST_P(ExpiredResumptionTest, FailsIfAShorterRetentionHasExpiredAnEventSince) {
   simulator_.run_for(20s);
   const std::string cursor = *read_first_cursor();
   set_retention(5s);
+  EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
+}
+
+TEST_P(ExpiredResumptionTest, FailsIfTheEndOfASuspensionHasExpiredAnEventSince) {
+  suspend_retention();
+  simulator_.run_for(kRetention + 10s);
+  const std::string cursor = *read_first_cursor();
+  ASSERT_TRUE(wait_for_result<EmptyReply>(
+      [&](auto callback) { session_->call_coordinator(AcceptStoryLossRequest{kStoryPath}, 30s, callback); }));
+  simulator_.run_for(2s);
   EXPECT_EQ(resume_follow(cursor), ErrorCode::kExpired);
 }
 
