@@ -86,9 +86,8 @@ class ResumedFollowHistoryTest : public TierCluster, public testing::WithParamIn
     FollowOptions options = follow_options_;
     options.cursor = cursor;
     RecordedFollow resumed(*session_, sources_, options);
-    ASSERT_TRUE(simulator_.run_until([&] {
-      return resumed.error || (resumed.complete_through >= end && resumed.complete_through > Timestamp());
-    }));
+    ASSERT_TRUE(simulator_.run_until(
+        [&] { return resumed.error || (resumed.complete_through >= end && resumed.complete_through > Timestamp()); }));
     EXPECT_TRUE(!resumed.error || resumed.error->code == ErrorCode::kExpired) << resumed.error->message;
     const auto is_late = [&](const auto& event) { return event.first >= std::min(end, resumed.complete_through); };
     auto expected_prefix = expected;
