@@ -118,6 +118,16 @@ figures are rough.
 The rest is the product's own code, in which no function takes more than 3%. A seed's limit is now CPU time: with a limit
 on wall time, 8 of 300 seeds failed at idle priority.
 
+Seed 6002980 exceeded that limit on 1f035fa. It has two minutes of load with pages of single events, and then waits for a grace period of two minutes.
+After each page, a merger added up every queued read of its up to 512 idle scans, which took 16% of the run's second half. A scan now keeps that sum.
+The planning of packs and the holders' demands, 11% together, are linear in the backlog and periodic, and stay. On 35c306e the seed has another schedule; one run each on a busy machine:
+
+| Change | CPU-seconds |
+|---|---|
+| None | 114 |
+| A scan keeps the sum of its buffered bytes | 106 |
+| Also, the simulated archive lists only the prefix, and the check of progress compares fewer paths | 95 |
+
 ## A removed node that restarts
 
 In seeds 52297 and 57945 on 2271962, the status names a node that does not answer, for ever. The node had crashed during its

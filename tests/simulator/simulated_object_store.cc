@@ -69,9 +69,8 @@ Result<std::vector<ObjectInfo>> SimulatedObjectStore::list_tree(const std::strin
   if (Result<void> sent = transmit_message(); !sent) return sent.error();
   ++listing_count_;
   std::vector<ObjectInfo> listing;
-  for (const auto& [key, content] : objects_) {
-    if (key.starts_with(prefix)) listing.push_back({key, content.size()});
-  }
+  for (auto entry = objects_.lower_bound(prefix); entry != objects_.end() && entry->first.starts_with(prefix); ++entry)
+    listing.push_back({entry->first, entry->second.size()});
   return listing;
 }
 

@@ -65,12 +65,6 @@ bool TierScan::can_serve(const ReadTierRequest& request) const {
   return serialize(continuation) == serialize(request);
 }
 
-size_t TierScan::get_buffered_bytes() const {
-  size_t size_bytes = 0;
-  for (const auto& read : reads_) size_bytes += read->is_started || read->content ? read->get_size_bytes() : 0;
-  return size_bytes;
-}
-
 // The read-ahead of hundreds of idle scans would also delay repairs, which share the fetcher.
 size_t TierScan::get_usable_window_size() const {
   if (!tiers_.fetcher.is_saturated(reads_archive_)) return window_size_;
@@ -222,6 +216,7 @@ void TierScan::queue_planned_reads() {
     for (BlockRead& blocks : *plan) {
       reads_.push_back(std::make_shared<PendingRead>(PendingRead{extent, segments_.front()->query, std::move(blocks)}));
       reads_.back()->content = read_without_io(*reads_.back());
+      if (reads_.back()->content) buffered_bytes_ += reads_.back()->get_size_bytes();
     }
   }
 }
@@ -243,6 +238,7 @@ void TierScan::start_reads() {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->get_size_bytes();
     if (read->content || std::exchange(read->is_started, true)) continue;
+    buffered_bytes_ += read->get_size_bytes();
     const auto on_fetched = [this, read](Result<ReadContent> content) {
       if (content && !missing_ids_.empty()) {
         for (const EventView event : EventRecords(content->records.view_records())) {
@@ -344,6 +340,7 @@ TierPage TierScan::take_page() {
       request_.position = get_position_before(records.get_first_event());
       break;
     }
+    buffered_bytes_ -= reads_.front()->get_size_bytes();
     if (next_window) {
       request_.position = *next_window;
       reads_.front()->content.reset();
@@ -352,6 +349,7 @@ TierPage TierScan::take_page() {
     }
     request_.position = {read.end};
     reads_.pop_front();
+    STORYLOG_CHECK(!reads_.empty() || buffered_bytes_ == 0, "buffered_bytes={} without a read", buffered_bytes_);
     window_size_ = std::min(2 * window_size_, kMaxWindowSize);
   }
   return {concatenate_parts(parts), request_.position, record_,
@@ -374,6 +372,7 @@ std::optional<SliceList> TierScan::split_remainder() {
 
   scope_.cancel_callbacks();
   reads_.clear();
+  buffered_bytes_ = 0;
   segments_.clear();
   located_segments_.clear();
   located_through_ = end_;

@@ -46,7 +46,8 @@ class TierScan {
   bool can_serve(const ReadTierRequest& request) const;
   // Returns whether read_page would finish without I/O.
   bool has_page() const { return !reads_.empty() && reads_.front()->content; }
-  size_t get_buffered_bytes() const;
+  // Takes constant time, because the pool calls it for every idle scan after each page.
+  size_t get_buffered_bytes() const { return buffered_bytes_; }
   // Returns the catalog record of the last listing, or null.
   const CatalogRecordPointer& get_record() const { return record_; }
   const ScanPlanPointer& get_plan() const { return plan_; }
@@ -111,7 +112,8 @@ class TierScan {
   std::deque<PendingSegment> located_segments_;
   std::deque<std::shared_ptr<PendingSegment>> segments_;
   std::deque<std::shared_ptr<PendingRead>> reads_;
-  size_t window_size_ = 1;  // The number of segments and reads in progress.
+  size_t buffered_bytes_ = 0;  // Of the reads that are started or have content.
+  size_t window_size_ = 1;     // The number of segments and reads in progress.
   size_t max_page_bytes_ = 0;
   Callback<TierPage> callback_;
   CallbackScope scope_;

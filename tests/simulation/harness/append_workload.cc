@@ -51,8 +51,8 @@ AppendWorkload::Writer AppendWorkload::create_writer(const std::string& story) {
 Timestamp AppendWorkload::get_progress_time() const {
   Timestamp progress_time = Timestamp::max();
   for (const auto& [story, writer] : writers_) {
-    if (story != client_.scenario.temporary_story)
-      progress_time = std::min(progress_time, writer.acknowledged_call_time);
+    if (writer.acknowledged_call_time < progress_time && story != client_.scenario.temporary_story)
+      progress_time = writer.acknowledged_call_time;
   }
   return progress_time;
 }
