@@ -189,6 +189,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [campaign-start](campaign-start.md): The campaign start at full size
 - [slow-machines](slow-machines.md): How the balancer and the failure detector treat machines whose hosts steal CPU time
 - [where-the-time-goes](where-the-time-goes.md): The time of an event and of a machine at full size, beside the limit
+- [peer-comparison](peer-comparison.md): Why the earlier comparisons with Valkey were unfair, and its best settings
 - [cost-of-0.4.0](cost-of-0.4.0.md): What the fixes of 0.4.0 cost on the data path
 
 ## Bugs

@@ -34,8 +34,33 @@ including the start of the process:
 
 The goal is not met. The second column also has the release's other changes to reads, and its events are 47 bytes longer with `occurred_at`.
 
-## Untried
+## Untried then
 
 - A pipe has 64 KiB, so writer and reader wake each other every 50 events. `F_SETPIPE_SZ` would allow 1 MiB.
 - A replay lasts only 0.5 s, and HTTP's first one was slower in every run, so the start and cold memory count. No stage was profiled on the idle machine.
 - HTTP polls a full socket every 500 µs, in which a fast client could take 1 MB.
+
+## The second attempt
+
+The same command on other idle machines, with four repetitions in each run. Cells are thousands of events/s.
+
+| Variant | Command line to `/dev/null` | Into a pipe | HTTP |
+|---|---|---|---|
+| Before | 1,174-1,260 | 359-873 | 991-1,231 |
+| 8 pending batches, and timestamps that are not searched for escapes; HTTP with 6 threads | 1,401-1,775 | 369-450 | 807-925 |
+| That with a pipe of 1 MiB; HTTP with 24 chunks and polls every 100 µs | 1,443-1,681 | 1,104-1,254 | 815-1,171 |
+| **The command line's changes, and a faster interleaving; HTTP as before** | 1,465-1,661 | 1,077-1,283 | 971-1,303 |
+| HTTP with chunks of 256 KiB, 4 threads and polls every 100 µs | | | 1,104-1,302 |
+| HTTP with 8 chunks of 512 KiB | | | 1,095-1,280 |
+
+HTTP stays as it was: larger chunks gain about a tenth, which is within the spread, and each stalled client would hold more memory. In a profile on a busy machine, its nine threads took 0.3-0.4 µs an event
+each, so none limits it below 2.5 million events/s. The rest is waiting between the stages, which was not located.
+
+**The interleaving had regressed with `occurred_at`.** The compiler built each `Event` and `EventView` on the stack, and then copied it with 16-byte loads, which stall on the one-byte store
+of the `std::optional` before them. Every reader and merger runs that loop.
+
+| `interleave_events` in a replay from the mergers, two profiles each on a busy machine | ns an event |
+|---|---|
+| Before | 223, 225 |
+| The fields are written in place | 162, 156 |
+| Headers are also prefetched in pages from mergers, whose offsets take 12-15 ns to list | 88, 85 |

@@ -20,3 +20,11 @@ of which the dict's 21 floats take a quarter.
 
 Afterwards, the encoder got its own buffer for short pieces, and skips the escaping of strings that need none. On a busy machine, encoding alone fell from 4.0 µs to 2.0 and 2.6, but the
 whole append showed no gain above the noise. It was not measured on an idle machine.
+
+| Later change | Measure | Before | After |
+|---|---|---|---|
+| Scalars are encoded inline, without the stack frame of the containers' code | Thousand dicts a second on an idle machine, two runs | 174, 164 | 180, 193 |
+| A string is checked and copied in one pass of 8-byte words, and a dict skips two `isinstance` calls | µs to encode on a busy machine, the best of 400 rounds, four runs | 2.65-2.78 | 2.30-2.41 |
+
+Of the calling thread's time, the 21 floats now take about a fifth, walking the dicts and lists a quarter, and `malloc` and `free` a tenth. Walking a dict without first copying its
+items would be faster, but a converter or another thread may change it meanwhile.
