@@ -185,6 +185,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [benchmark-method](benchmark-method.md): The benchmark's events, verification and clock
 - [baseline](baseline.md): The first version that was measured
 - [figures-0.1.0](figures-0.1.0.md): The figures of releases 0.1.0 and 0.2.0
+- [figures-0.3.0](figures-0.3.0.md): The figures of releases 0.3.0 and 0.4.0, and of the development of 0.5.0
 - [targets-0.1.0](targets-0.1.0.md): Release 0.1.0 against its targets
 - [large-cluster-runs](large-cluster-runs.md): Runs on up to 960 machines
 - [one-machine-runs](one-machine-runs.md): The data path of 0.3.0 on one machine

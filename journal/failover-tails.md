@@ -65,7 +65,7 @@ They are about twice as many, in too few runs to be sure, and the logs do not sh
 In the traces with the larger window, a killed leader gave a longest time-to-final of 61 to 96 ms in all eight cases. A cut or a pause gave 133 and 137 ms where the
 silence timeout was short, and 234 to 264 ms in the four other cases, which led to the first change above.
 
-1de8c5e8 then alternated with 0.4.0 on a 32-core AMD EPYC virtual machine, with a new cluster for each case. [Performance](../docs/performance.md#version-050) has the table.
+1de8c5e8 then alternated with 0.4.0 on a 32-core AMD EPYC virtual machine, with a new cluster for each case. [Another entry](figures-0.3.0.md#during-the-development-of-050) has the table.
 
 ```sh
 make fault-tools

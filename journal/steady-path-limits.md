@@ -92,7 +92,7 @@ No change of CPU time was kept:
 
 ## Against 0.4.0
 
-e52b9f89 and 78761438 alternated, both with the newer scripts, so neither had a keeper on the disk's core. [Performance](../docs/performance.md#version-050) has the table.
+e52b9f89 and 78761438 alternated, both with the newer scripts, so neither had a keeper on the disk's core. [Another entry](figures-0.3.0.md#during-the-development-of-050) has the table.
 The host withheld 5-40 s of CPU time in each run of 100 s. The commands are the [earlier ones](tick-by-utilization.md#against-040), and `bench/run_scenarios.py 'bulk --warmup 3s --duration 5s'`.
 
 | Goal | Result |
