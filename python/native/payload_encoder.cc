@@ -104,7 +104,7 @@ class JsonEncoder {
   std::string_view get_text() const { return text_.get_text(); }
   bool has_non_finite_number() const { return has_non_finite_number_; }
 
-  [[gnu::flatten]] void append_value(PyObject* value) {
+  void append_value(PyObject* value) {
     if (PyUnicode_Check(value)) return append_text(value);
     if (value == Py_None || PyBool_Check(value)) {
       text_ += value == Py_None ? "null" : value == Py_True ? "true" : "false";
