@@ -57,7 +57,8 @@ struct Merger::Components {
   ShardPoller poller{tiers};
   SegmentBuilder builder{tiers};
   MergeScheduler scheduler{tiers};
-  ScanPool scans{tiers};
+  LossMonitor losses{tiers};
+  ScanPool scans{tiers, losses};
   SegmentMover mover{tiers};
   MaintenancePolicy policy{tiers};
   FileMaintainer maintainer{tiers, policy, mover};
@@ -72,7 +73,7 @@ struct Merger::Components {
   PackCollector pack_collector{tiers, pack_requester, rollup_writer, statistics_writer};
   ArchiveCollector collector{tiers, pack_requester};
   ArchiveScrubber archive_scrubber{tiers, collector};
-  TierReadService read_service{tiers, scans, archive_scrubber};
+  TierReadService read_service{tiers, scans, losses, archive_scrubber};
   IdSectionReader id_sections{tiers};
   IdIndex id_index{tiers};
   IdFileServer id_file_server{tiers, id_index};
@@ -83,7 +84,7 @@ struct Merger::Components {
   IdService id_service{tiers, id_index, id_indexer, id_archive, id_evictor, scans};
   IdMaintainer id_maintainer{tiers, id_index, id_indexer};
   OldIdFileCollector old_id_files{tiers};
-  LostSegmentService lost_segments{tiers, id_sections};
+  LostSegmentService lost_segments{tiers, id_sections, losses};
   UploadCopyCollector upload_copies{tiers, pack_requester};
   MetadataArchiver metadata_archiver{tiers};
   EmptyTailArchiver empty_tails{tiers, metadata_archiver};

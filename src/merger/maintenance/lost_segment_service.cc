@@ -56,7 +56,8 @@ struct LostSegmentService::Search {
   }
 };
 
-LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids) : tiers_(tiers), ids_(ids) {
+LostSegmentService::LostSegmentService(Tiers& tiers, IdSectionReader& ids, LossMonitor& losses)
+    : tiers_(tiers), ids_(ids), losses_(losses) {
   tiers.server.register_handler<AbandonLostSegmentsRequest>(
       std::bind_front(&LostSegmentService::mark_segments_lost, this));
 }
@@ -278,7 +279,9 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     if (!search->lost_extents.empty())
       STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
     notify_id_holders(tiers_, records, [=, this](const IndexedTimes& /*times*/) {
-      announcer_.announce_change(story, [search] { search->responder.send_reply({}); });
+      losses_.announce_loss(story, [search](const Result<void>& announced) {
+        announced ? search->responder.send_reply({}) : search->responder.send_error(announced.error());
+      });
     });
   });
 }

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "merger/ids/id_section_reader.h"
-#include "merger/read/refresh_announcer.h"
+#include "merger/read/loss_monitor.h"
 #include "schema/merger_messages.h"
 
 namespace storylog {
@@ -13,7 +13,7 @@ namespace storylog {
 // It replaces a lost manifest by the extents that the archive still has of its range.
 class LostSegmentService {
  public:
-  LostSegmentService(Tiers& tiers, IdSectionReader& ids);
+  LostSegmentService(Tiers& tiers, IdSectionReader& ids, LossMonitor& losses);
 
  private:
   struct Search;
@@ -39,12 +39,12 @@ class LostSegmentService {
 
   Tiers& tiers_;
   IdSectionReader& ids_;
+  LossMonitor& losses_;
   MonotonicTime forward_until_ = MonotonicTime::min();
   // By the manifest's file and offset. A rebuild can outlast a request, which the coordinator then repeats.
   RequestCoalescer<FileOffset, std::vector<Extent>> rebuilds_{1};
   // When a search first found each extent lost. A story's entry ends with its next successful request.
   std::map<StoryId, std::map<FileOffset, Timestamp>> detection_times_;
-  RefreshAnnouncer announcer_{tiers_};
 };
 
 }  // namespace storylog

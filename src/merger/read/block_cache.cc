@@ -1,5 +1,6 @@
 #include "merger/read/block_cache.h"
 
+#include "merger/read/loss_monitor.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -14,17 +15,20 @@ std::pair<SegmentFileId, uint64_t> make_block_key(const Extent& extent, const Se
 
 }  // namespace
 
-BlockCache::BlockCache(SegmentFetcher& fetcher) : fetcher_(fetcher), blocks_(kCapacityBytes) {}
+BlockCache::BlockCache(SegmentFetcher& fetcher, const LossMonitor& losses)
+    : fetcher_(fetcher), losses_(losses), blocks_(kCapacityBytes) {}
 
 std::optional<std::string> BlockCache::find_blocks(const Extent& extent, const BlockRead& read) {
+  const MonotonicTime min_fetch_time = losses_.get_min_fetch_time();
   size_t size_bytes = 0;
   for (const SegmentBlock& block : read.blocks) {
-    if (blocks_.find(make_block_key(extent, block)) == nullptr) return std::nullopt;
+    const Entry* entry = blocks_.find(make_block_key(extent, block));
+    if (entry == nullptr || entry->fetch_time < min_fetch_time) return std::nullopt;
     size_bytes += block.bytes.size_bytes;
   }
   std::string bytes;
   bytes.reserve(size_bytes);
-  for (const SegmentBlock& block : read.blocks) bytes.append(*blocks_.find(make_block_key(extent, block)));
+  for (const SegmentBlock& block : read.blocks) bytes.append(blocks_.find(make_block_key(extent, block))->bytes);
   return bytes;
 }
 
@@ -61,7 +65,8 @@ void BlockCache::fetch_blocks(const Extent& extent, const BlockRead& read, Callb
 }
 
 void BlockCache::add_block(const Extent& extent, const SegmentBlock& block, std::string_view bytes) {
-  blocks_.insert(make_block_key(extent, block), std::string(bytes), bytes.size() + kEntryOverheadBytes);
+  blocks_.insert(make_block_key(extent, block), {std::string(bytes), losses_.get_monotonic_time()},
+                 bytes.size() + kEntryOverheadBytes);
 }
 
 }  // namespace storylog

@@ -12,11 +12,13 @@
 
 namespace storylog {
 
+class LossMonitor;
+
 // Keeps compressed blocks whose checksums were verified, and lets concurrent reads of the same blocks share one fetch.
-// A key includes the checksum, so an entry cannot become outdated.
+// A key includes the checksum, so an entry cannot become outdated, but its file can be lost; see LossMonitor.
 class BlockCache {
  public:
-  explicit BlockCache(SegmentFetcher& fetcher);
+  BlockCache(SegmentFetcher& fetcher, const LossMonitor& losses);
 
   // Returns the concatenation of read.ranges, or nothing if a block is not cached.
   std::optional<std::string> find_blocks(const Extent& extent, const BlockRead& read);
@@ -40,12 +42,17 @@ class BlockCache {
 
  private:
   using BlockKey = std::pair<SegmentFileId, uint64_t>;  // The file and the block's checksum.
+  struct Entry {
+    std::string bytes;
+    MonotonicTime fetch_time;
+  };
 
   void fetch_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback);
   void add_block(const Extent& extent, const SegmentBlock& block, std::string_view bytes);
 
   SegmentFetcher& fetcher_;
-  LruCache<BlockKey, std::string> blocks_;
+  const LossMonitor& losses_;
+  LruCache<BlockKey, Entry> blocks_;
   RequestCoalescer<std::vector<BlockKey>, std::string> fetches_;
 };
 

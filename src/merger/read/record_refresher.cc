@@ -1,7 +1,6 @@
 #include "merger/read/record_refresher.h"
 
 #include "core/coverage.h"
-#include "schema/catalog_refresh_messages.h"
 #include "schema/mirror_messages.h"
 
 namespace storylog {
@@ -69,15 +68,6 @@ class RecordRefresh : public std::enable_shared_from_this<RecordRefresh> {
 
 void refresh_catalog_record(Tiers& tiers, StoryId story, Callback<CatalogRecordPointer> callback) {
   std::make_shared<RecordRefresh>(tiers, story, std::move(callback))->read_store();
-}
-
-void register_catalog_refresh_handler(Tiers& tiers) {
-  tiers.server.register_handler<RefreshCatalogRecordRequest>(
-      [&tiers](const RefreshCatalogRecordRequest& request, const Responder<EmptyReply>& responder) {
-        refresh_catalog_record(tiers, request.story, [responder](const Result<CatalogRecordPointer>& record) {
-          record ? responder.send_reply({}) : responder.send_error(record.error());
-        });
-      });
 }
 
 }  // namespace storylog

@@ -6,6 +6,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kAttemptTimeout = 1s;
+constexpr Duration kMaxCatalogRecordAge = 2s;  // Less than the lease of LossMonitor.
 
 }  // namespace
 

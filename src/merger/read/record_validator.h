@@ -8,8 +8,8 @@
 
 namespace storylog {
 
-// Bounds the age of the cached catalog record for the reads that can be answered without a segment's file. They would
-// otherwise never notice an accepted loss whose RefreshCatalogRecordRequest this merger has missed.
+// Bounds the age of the cached catalog record for the reads that can be answered without a segment's file, while
+// LossMonitor cannot confirm it. A coordinator's mirror suffices, so that they continue without etcd.
 class RecordValidator {
  public:
   explicit RecordValidator(Tiers& tiers) : tiers_(tiers) {}

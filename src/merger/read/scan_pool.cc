@@ -2,6 +2,7 @@
 
 #include "core/coverage.h"
 #include "merger/files/pack_key.h"
+#include "merger/read/loss_monitor.h"
 #include "merger/read/record_refresher.h"
 #include "runtime/post_result.h"
 
@@ -23,9 +24,10 @@ constexpr Duration kMaxVouchedRunDuration = 3s;
 
 }  // namespace
 
-ScanPool::ScanPool(Tiers& tiers)
+ScanPool::ScanPool(Tiers& tiers, const LossMonitor& losses)
     : tiers_(tiers),
-      segments_(tiers.fetcher),
+      losses_(losses),
+      segments_(tiers.fetcher, losses),
       merged_summaries_(tiers.runtime, kSummarySlotCount, kMaxQueuedCallCount),
       archive_summaries_(tiers.runtime, kSummarySlotCount, kMaxQueuedCallCount),
       merged_plans_(tiers.runtime, kMergedSlotCount, kMaxQueuedCallCount),
@@ -170,15 +172,21 @@ FairQueue& ScanPool::select_scan_queue(const Call& call) {
 void ScanPool::start_scan(CallIterator call) {
   if (const auto idle = find_idle_scan(call->request); idle != idle_scans_.end()) {
     call->scan = std::move(idle->scan);
+    call->scan_start_time = idle->start_time;
     idle_scans_.erase(idle);
   } else {
+    call->scan_start_time = tiers_.get_monotonic_time();
     call->scan = std::make_unique<TierScan>(tiers_, segments_, call->request, call->plan, Freshness::kCached);
   }
   attempt_call(call);
 }
 
 std::list<ScanPool::IdleScan>::iterator ScanPool::find_idle_scan(const ReadTierRequest& request) {
-  return std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) { return entry.scan->can_serve(request); });
+  // A scan holds its read-ahead, and the extents of its catalog record.
+  const MonotonicTime min_start_time = losses_.get_min_fetch_time();
+  return std::ranges::find_if(idle_scans_, [&](const IdleScan& entry) {
+    return entry.start_time >= min_start_time && entry.scan->can_serve(request);
+  });
 }
 
 void ScanPool::attempt_call(CallIterator call) {
@@ -227,7 +235,7 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     page = Error{ErrorCode::kUnavailable, page.error().message};
   }
   if (page && page->next_position.timestamp < call->scan->get_end() && !page->slices) {
-    idle_scans_.push_front({std::move(call->scan), tiers_.runtime.get_monotonic_time()});
+    idle_scans_.push_front({std::move(call->scan), call->scan_start_time, tiers_.runtime.get_monotonic_time()});
     evict_idle_scans();
   }
   call->ticket->queue->release_slot(*call->ticket, page.has_value());

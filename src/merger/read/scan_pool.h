@@ -17,7 +17,7 @@ namespace storylog {
 // have their own queues too, so that a stalled archive blocks no other read. The same holds for summaries.
 class ScanPool {
  public:
-  explicit ScanPool(Tiers& tiers);
+  ScanPool(Tiers& tiers, const LossMonitor& losses);
 
   // Follows segments that move during the read. Requires request.position < request.end.
   void read_page(ReadTierRequest request, Callback<TierPage> callback,
@@ -35,6 +35,7 @@ class ScanPool {
     ReadTicketPointer ticket;
     ScanPlanPointer plan;
     std::unique_ptr<TierScan> scan;
+    MonotonicTime scan_start_time;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
     bool has_tried_prefix_rollup = false;
     bool has_seen_data_loss = false;
@@ -44,6 +45,7 @@ class ScanPool {
   using CallIterator = std::list<Call>::iterator;
   struct IdleScan {
     std::unique_ptr<TierScan> scan;
+    MonotonicTime start_time;
     MonotonicTime used_at;
   };
 
@@ -64,6 +66,7 @@ class ScanPool {
   void evict_idle_scans();
 
   Tiers& tiers_;
+  const LossMonitor& losses_;
   SegmentCache segments_;
   RollupLocator rollups_{tiers_};
   PrefixRollupReader prefix_rollups_{tiers_};

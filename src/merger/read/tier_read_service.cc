@@ -1,7 +1,6 @@
 #include "merger/read/tier_read_service.h"
 
 #include "merger/catalog/catalog_edits.h"
-#include "merger/read/record_refresher.h"
 #include "schema/protocol/read_messages.h"
 
 namespace storylog {
@@ -36,23 +35,27 @@ bool is_confirmation(const ReadTierRequest& request) {
 
 }  // namespace
 
-TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber& scrubber)
+TierReadService::TierReadService(Tiers& tiers, ScanPool& scans, LossMonitor& losses, ArchiveScrubber& scrubber)
     : tiers_(tiers),
+      losses_(losses),
       requests_(tiers.runtime, scans, std::bind_front(&TierReadService::send_page, this)),
       scrubber_(scrubber),
       tail_probe_(tiers),
       record_validator_(tiers) {
   tiers.server.register_handler<ReadTierRequest>(std::bind_front(&TierReadService::read_tier, this));
   tiers.server.register_handler<GetWatermarksRequest>(std::bind_front(&TierReadService::report_watermarks, this));
-  register_catalog_refresh_handler(tiers);
 }
 
 void TierReadService::read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder) {
   if (auto valid = validate_request(request); !valid) return responder.send_error(valid.error());
   if (request.position.timestamp >= request.end) return responder.send_reply({request.position});
-  if (!request.summary && !is_confirmation(request)) return requests_.add_request(request, responder);
-  record_validator_.validate_record(request.story,
-                                    std::bind_front(&TierReadService::read_summary, this, request, responder));
+  if (losses_.is_record_confirmed(request.story)) return requests_.add_request(request, responder);
+  losses_.confirm_record(request.story, [=, this](bool is_confirmed) {
+    const bool needs_files = !request.summary && !is_confirmation(request);
+    if (is_confirmed || needs_files) return requests_.add_request(request, responder);
+    record_validator_.validate_record(request.story,
+                                      std::bind_front(&TierReadService::read_summary, this, request, responder));
+  });
 }
 
 void TierReadService::read_summary(ReadTierRequest request, const Responder<ReadTierReply>& responder,

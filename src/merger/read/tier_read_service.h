@@ -2,6 +2,7 @@
 
 #include "merger/maintenance/archive_scrubber.h"
 #include "merger/read/empty_tail_probe.h"
+#include "merger/read/loss_monitor.h"
 #include "merger/read/page_request_table.h"
 #include "merger/read/record_validator.h"
 
@@ -10,7 +11,7 @@ namespace storylog {
 // Serves ReadTierRequest and GetWatermarksRequest.
 class TierReadService {
  public:
-  TierReadService(Tiers& tiers, ScanPool& scans, ArchiveScrubber& scrubber);
+  TierReadService(Tiers& tiers, ScanPool& scans, LossMonitor& losses, ArchiveScrubber& scrubber);
 
  private:
   void read_tier(const ReadTierRequest& request, const Responder<ReadTierReply>& responder);
@@ -23,6 +24,7 @@ class TierReadService {
   TierWatermarks get_watermarks(const CatalogRecord& record) const;
 
   Tiers& tiers_;
+  LossMonitor& losses_;
   PageRequestTable requests_;
   ArchiveScrubber& scrubber_;
   EmptyTailProbe tail_probe_;

@@ -380,31 +380,147 @@ TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
   EXPECT_TRUE(!after_cut && after_cut.error().code == ErrorCode::kDataLoss);
 }
 
-// The expected failure is in journal/bugs/stale-summary-after-accepted-loss.md.
-TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
-  create_stories();
-  archive_rounds(5, 50);
-  const Extent lost = get_catalog_record().extents.at(2);
-  const NodeEndpoint merger = layout_.mergers.back();
-  const auto read_range = [&] {
-    const ReadTierRequest request{.story = layout_.story.id, .position = {lost.start}, .end = lost.end};
+// One merger has cached a segment that `story accept-loss` then gives up.
+class CachedLossTest : public SummaryTest {
+ protected:
+  void SetUp() override {
+    create_stories();
+    archive_rounds(5, 50);
+    lost_ = get_catalog_record().extents.at(2);
+    merger_ = layout_.mergers.back();
+    request_ = {.story = layout_.story.id, .position = {lost_.start}, .end = lost_.end};
+    confirmation_ = request_;
+    confirmation_.selection.mode = SelectionMode::kOperationIds;
+    ASSERT_TRUE(read_page(request_));
+  }
+
+  Result<ReadTierReply> read_page(const ReadTierRequest& request) {
     return wait_for_result<ReadTierReply>(
-        [&](auto callback) { session_->get_rpc_client().call(merger.address, request, 10s, callback); });
-  };
-  ASSERT_TRUE(read_range());
-  cut_off_from_servers(merger.name);
+        [&](auto callback) { session_->get_rpc_client().call(merger_.address, request, 10s, callback); });
+  }
+
+  bool is_data_loss(const ReadTierRequest& request) {
+    const Result<ReadTierReply> reply = read_page(request);
+    return !reply && reply.error().code == ErrorCode::kDataLoss;
+  }
+
+  void cut_links(const std::string& first, const std::string& second) {
+    simulator_.get_network().cut_link(first, second);
+    simulator_.get_network().cut_link(second, first);
+  }
+
+  void accept_loss() {
+    AcceptStoryLossRequest acceptance{kStoryPath};
+    acceptance.object_keys = {make_archive_key(lost_)};
+    send_request(acceptance);
+    ASSERT_TRUE(get_catalog_record().extents.at(2).is_lost);
+  }
+
+  void delete_pack_and_accept_loss() {
+    for (const std::string& key : {make_archive_key(lost_), make_summary_key(lost_)}) ASSERT_EQ(objects_.erase(key), 1);
+    accept_loss();
+  }
+
+  Extent lost_;
+  NodeEndpoint merger_;
+  ReadTierRequest request_;
+  ReadTierRequest confirmation_;
+};
+
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
+  cut_off_from_servers(merger_.name);
   simulator_.run_for(10s);
-  for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
-  AcceptStoryLossRequest acceptance{kStoryPath};
-  acceptance.object_keys = {make_archive_key(lost)};
-  send_request(acceptance);
+  ASSERT_TRUE(read_page(request_));
+  delete_pack_and_accept_loss();
+  EXPECT_FALSE(read_page(request_));
   simulator_.run_for(10s);
-  const bool is_served_during_cut = read_range().has_value();
+  EXPECT_FALSE(read_page(request_));
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  EXPECT_TRUE(is_data_loss(request_));
+}
+
+TEST_F(CachedLossTest, TheCommandOutlastsTheLeaseOfAMergerThatWasJustCutOff) {
+  cut_off_from_servers(merger_.name);
+  delete_pack_and_accept_loss();
+  EXPECT_FALSE(read_page(request_));
+}
+
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossContinuesNoScan) {
+  request_.max_bytes = 1;
+  const Result<ReadTierReply> first_page = read_page(request_);
+  ASSERT_TRUE(first_page && first_page->next_position.timestamp < lost_.end);
+  cut_off_from_servers(merger_.name);
+  delete_pack_and_accept_loss();
+  request_.position = first_page->next_position;
+  EXPECT_FALSE(read_page(request_));
+}
+
+TEST_F(CachedLossTest, MergerThatReachesNoOtherMergerLearnsOfTheLossFromTheMetadataStore) {
+  for (const NodeEndpoint& merger : layout_.mergers) {
+    if (merger.name != merger_.name) cut_links(merger.name, merger_.name);
+  }
+  delete_pack_and_accept_loss();
+  EXPECT_TRUE(is_data_loss(confirmation_));
+  EXPECT_TRUE(is_data_loss(request_));
+}
+
+TEST_F(CachedLossTest, MergerLearnsOfTheLossAfterTheOtherMergersHaveRestarted) {
+  cut_off_from_servers(merger_.name);
+  delete_pack_and_accept_loss();
+  for (Host& host : cluster_->get_hosts()) {
+    if (host.role != NodeRole::kMerger || host.get_name() == merger_.name) continue;
+    damage_files(host, [](std::string& /*content*/) {});
+  }
+  simulator_.run_for(5s);
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  EXPECT_TRUE(is_data_loss(request_));
+  EXPECT_TRUE(is_data_loss(confirmation_));
+}
+
+TEST_F(CachedLossTest, CachedBlocksAreUsedAgainAfterACutWithoutALoss) {
+  cut_off_from_servers(merger_.name);
+  simulator_.run_for(10s);
+  ASSERT_TRUE(read_page(request_));
+  simulator_.get_network().heal_all();
+  simulator_.run_for(10s);
+  ASSERT_EQ(objects_.erase(make_archive_key(lost_)), 1);
+  EXPECT_TRUE(read_page(request_));
+}
+
+// The expected failures of these two tests are in journal/bugs/stale-summary-after-accepted-loss.md.
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack) {
+  const std::string key = make_archive_key(lost_);
+  const auto object = objects_.at(key);
+  cut_off_from_servers(merger_.name);
+  delete_pack_and_accept_loss();
+  objects_.emplace(key, object);
+  const bool is_served_during_cut = read_page(request_).has_value();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served_during_cut), "is_served_during_cut");
   simulator_.get_network().heal_all();
   simulator_.run_for(5s);
-  const Result<ReadTierReply> reply = read_range();
-  EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kDataLoss);
+  EXPECT_TRUE(is_data_loss(request_));
+}
+
+TEST_F(CachedLossTest, MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsCutOffToo) {
+  std::string coordinator;
+  for (const Host& host : cluster_->get_hosts()) {
+    if (host.role == NodeRole::kCoordinator) coordinator = host.get_name();
+  }
+  cut_off_from_servers(merger_.name);
+  cut_off_from_servers(coordinator);
+  simulator_.get_network().heal_link(merger_.name, coordinator);
+  simulator_.get_network().heal_link(coordinator, merger_.name);
+  simulator_.run_for(10s);
+  delete_pack_and_accept_loss();
+  EXPECT_FALSE(read_page(request_));
+  simulator_.run_for(3s);
+  const bool is_confirmed_during_cut = read_page(confirmation_).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed_during_cut), "is_confirmed_during_cut");
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  EXPECT_TRUE(is_data_loss(confirmation_));
 }
 
 TEST_F(SummaryTest, IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator) {
