@@ -205,5 +205,7 @@ ended claim from a paused one. The assertions and the time of the load are uncha
 **`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
 Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.
 
+**`MergerThatMissedAnAcceptedLossServesNoCachedBlocks`** moved to `CachedLossTest`, which has two coordinators. Its expected failure is an ordinary assertion, which is also made directly after the command.
+
 **Renames only.** In `pack_archive_test.cc`, `lost_manifest_segment_test.cc`, `story_lifecycle_test.cc`, `test_story_commands.py`, `test_rolling_upgrade.py` and `bugs.toml`, two test names, some
 identifiers, an owner and a payload got technical terms. No assertion changed.

@@ -1,6 +1,6 @@
 # A repeated summary was complete after `accept-loss`
 
-**Found by** an independent tester, once. It was reproduced in the simulator and fixed before 0.5.0 was released, except for [one case](#what-remains).
+**Found by** an independent tester, once. It was reproduced in the simulator and fixed before 0.5.0 was released, except for [two cases](#what-remains).
 
 **Symptom.** After `story accept-loss` had given up a pack, a session that had summarized the story before got the same rows again, marked complete. A replay was `DATA_LOSS`.
 The rows were those of the events that the story once had. But the command frees the lost events' ids, so a summary could then count an event together with its repetition.
@@ -19,7 +19,7 @@ test judged that a wrong answer. The rows of the old range are the final ones, b
 
 | Option | Verdict |
 |---|---|
-| **`RefreshAnnouncer` repeats the request until each merger has replied** | Chosen for replays, which that merger served from its block cache. It does nothing while the cut lasts, and ends with its sender |
+| **`RefreshAnnouncer` repeats the request until each merger has replied** | Chosen at first for replays, which that merger served from its block cache. It does nothing while the cut lasts, and ends with its sender |
 | Require a recent record for every read | An etcd read for each story that is polled, and a delay of all reads while etcd is down |
 | Fail the command until then | A dead merger is the usual reason for the command |
 | **`RecordValidator`: a summary needs a record that is at most 2 s old** | Chosen. That is how long the command waits for a silent merger. It costs one batched etcd read for each story, merger and 2 s of summaries |
@@ -28,10 +28,33 @@ If no merger reaches etcd or a coordinator, a repetition waits for its `timeout`
 
 **Tests.** `SummaryTest.NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss`. Without the fix, two of three mergers confirmed the lost range.
 `MergerThatMissedAnAcceptedLossSummarizesNoLostRange` and `IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator`. The first fails without the validator.
-`MergerThatMissedAnAcceptedLossServesNoCachedBlocks` fails without the repeated request.
+
+## A lease on the caches
+
+While the cut lasted, a merger that had cached all blocks of a read still returned their events, and also afterwards if the announcing merger had restarted. By then no message or stored format could change.
+
+| Option | Verdict |
+|---|---|
+| Distrust the caches while there is no contact with etcd | Not sufficient. A merger that reaches etcd but not the announcer misses the request. Mergers also had no contact more often than every 5 s, and the command did not wait for a merger that was not live |
+| Use the coordinators' merger listing as that contact | Free, but a coordinator that is cut off with the merger still answers |
+| Require a recent record for each read from a cache | An etcd read for each story, merger and lease |
+| Verify the whole segment before a read without a lease | Would also cover the intact blocks of a damaged object. Each lookup during an outage of etcd would download whole segments |
+| Empty the caches when the lease ends | They would be cold after each short outage. A fetch time in each entry gives the same guarantee |
+| **`LossMonitor`: poll the revision of the key `cluster`, which the command rewrites with the same value** | Chosen. The contact itself carries the announcement, which is durable. Guards compare that key's value, not its revision. It replaces `RefreshAnnouncer` |
+
+[The manual](../../docs/internals/tiers.md#reading) has the rules. An index yields no event, so its cache needs none. `RecordValidator` remains only for a merger without a lease, where it lets summaries continue with a mirror's record.
+
+**Costs**, by reading. Each merger sends etcd one read a second, with or without clients, and summaries no longer cause one for each story and 2 s. After an accepted loss, all block caches are cold, and each merger
+reads the record of each story that it serves once more. While a listed merger is silent, the command takes 3.1 s for every 64 stories that have given-up segments.
+
+**Tests.** `CachedLossTest`: a long cut, a cut just before the command, a scan with read-ahead, a cut between mergers only, restarted announcers, and a cut without a loss.
 
 ## What remains
 
-While the cut lasts, a merger that has cached all blocks of a read still returns their events, to a replay or a summary. That test expects this failure. By reading, it does so after the cut too if the announcing merger
-has restarted meanwhile, and a coordinator that is cut off with it can supply an outdated record. The merger cannot tell the cut from an outage of etcd and the coordinators, in which reads must continue.
-A complete fix is the second option above: the keeper that stores a repeated id reports the acceptance, and the client passes it on. That needs two new fields.
+A merger cannot tell a cut from an outage of etcd, in which reads must continue. With its outdated record, it therefore answers from whatever it can still read.
+
+- The archive may still have given-up events. `MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack` expects this failure. By reading, the same holds for the intact blocks of a damaged object, and for rollups.
+- A coordinator that is cut off too supplies an outdated record, with which the merger confirms a repeated summary and uses statistics. `MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsCutOffToo` expects this failure.
+  Refusing the mirror's record would make every summary read all events during an outage of etcd, and each repetition wait for its `timeout` first.
+
+A complete fix is the second option of the first table: the keeper that stores a repeated id reports the acceptance, and the client passes it on. That needs two new fields.

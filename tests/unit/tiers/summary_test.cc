@@ -384,6 +384,7 @@ TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
 class CachedLossTest : public SummaryTest {
  protected:
   void SetUp() override {
+    scenario_.coordinator_count = 2;
     create_stories();
     archive_rounds(5, 50);
     lost_ = get_catalog_record().extents.at(2);
@@ -468,9 +469,8 @@ TEST_F(CachedLossTest, MergerThatReachesNoOtherMergerLearnsOfTheLossFromTheMetad
 TEST_F(CachedLossTest, MergerLearnsOfTheLossAfterTheOtherMergersHaveRestarted) {
   cut_off_from_servers(merger_.name);
   delete_pack_and_accept_loss();
-  for (Host& host : cluster_->get_hosts()) {
-    if (host.role != NodeRole::kMerger || host.get_name() == merger_.name) continue;
-    damage_files(host, [](std::string& /*content*/) {});
+  for (Host* host : list_mergers()) {
+    if (host->get_name() != merger_.name) host->machine.kill_processes();
   }
   simulator_.run_for(5s);
   simulator_.get_network().heal_all();
@@ -504,10 +504,7 @@ TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopied
 }
 
 TEST_F(CachedLossTest, MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsCutOffToo) {
-  std::string coordinator;
-  for (const Host& host : cluster_->get_hosts()) {
-    if (host.role == NodeRole::kCoordinator) coordinator = host.get_name();
-  }
+  const std::string coordinator = "coordinator-1";
   cut_off_from_servers(merger_.name);
   cut_off_from_servers(coordinator);
   simulator_.get_network().heal_link(merger_.name, coordinator);
