@@ -207,5 +207,7 @@ Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareT
 
 **`MergerThatMissedAnAcceptedLossServesNoCachedBlocks`** moved to `CachedLossTest`, which has two coordinators. Its expected failure is an ordinary assertion, which is also made directly after the command.
 
+**`ZoneLossTest`** stalls etcd for 600 ms instead of 500, which covers an election after a cut in one direction. It is only stricter. Local clusters' etcd has an election timeout of 150 ms instead of 250, as the manual now does.
+
 **Renames only.** In `pack_archive_test.cc`, `lost_manifest_segment_test.cc`, `story_lifecycle_test.cc`, `test_story_commands.py`, `test_rolling_upgrade.py` and `bugs.toml`, two test names, some
 identifiers, an owner and a payload got technical terms. No assertion changed.
