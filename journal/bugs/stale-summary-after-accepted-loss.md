@@ -49,6 +49,9 @@ reads the record of each story that it serves once more. While a listed merger i
 
 **Tests.** `CachedLossTest`: a long cut, a cut just before the command, a scan with read-ahead, a cut between mergers only, restarted announcers, and a cut without a loss.
 
+The poll shifted the simulator's random numbers, and `MergerMachineReboot` then found an unpublished file. A restarted merger had chosen itself as a holder by its former record in the listing, and refused the file after the
+other holder had stored it. It now ignores that record.
+
 ## What remains
 
 A merger cannot tell a cut from an outage of etcd, in which reads must continue. With its outdated record, it therefore answers from whatever it can still read.

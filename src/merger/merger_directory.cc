@@ -91,7 +91,11 @@ std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerOpe
     const auto suspension = suspended_until_.find({merger.node.disk, operation});
     const bool is_suspended =
         (suspension != suspended_until_.end() && now < suspension->second) || is_unreachable(merger.node.name);
-    if (merger.is_live && merger.state == NodeState::kActive && !is_suspended) mergers.push_back(&merger.node);
+    // After a restart, the listing may still have this merger's former record, for which it would refuse a file.
+    const bool is_outdated = operation == MergerOperation::kStore && merger.node.disk == context_.self.disk &&
+                             merger.node.incarnation != context_.self.incarnation;
+    if (merger.is_live && merger.state == NodeState::kActive && !is_suspended && !is_outdated)
+      mergers.push_back(&merger.node);
   }
   const auto own_position = std::ranges::lower_bound(mergers, context_.self.name, {}, &NodeRecord::name);
   std::rotate(mergers.begin(), own_position, mergers.end());

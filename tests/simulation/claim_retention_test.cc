@@ -123,9 +123,10 @@ TEST_F(ClaimLossRetentionTest, ClaimSurvivesASplitAndFailoversBeforeALossIsAccep
   kill_leader();
   simulator.run_for(1min);
   call_coordinator(AcceptStoryLossRequest{kPath});
-  simulator.run_for(10s);
+  // From here on, a merger's request for the claim floor may start the lease of 15 s.
+  simulator.run_for(7s);
   kill_leader();
-  simulator.run_for(10s);
+  simulator.run_for(7s);
   expect_claim_is_held();
 }
 

@@ -3,6 +3,7 @@
 
 #include "client/admin_operations.h"
 #include "keeper/ids/id_searcher.h"
+#include "metadata/merger_ranking.h"
 #include "schema/id_messages.h"
 #include "schema/merger_messages.h"
 #include "schema/protocol/admin_messages.h"
@@ -276,6 +277,16 @@ TEST_F(IdIndexTest, AFormerHolderAnswersUntilTheNewOnesAreComplete) {
   set_archive_outage(true);
   for (Host* holder : former_holders) holder->machine.get_disk().get_faults().hung_pool_name = "id-serve";
   for (int count = 0; count < 60; ++count) cluster_->start_host(NodeRole::kMerger);
+  // The ranks depend on the story's random id.
+  const auto is_former_holder_chosen = [&] {
+    std::vector<NodeStatus> mergers;
+    for (const Host* merger : list_mergers())
+      mergers.push_back({.node = {.name = merger->get_name()}, .is_live = true});
+    return std::ranges::any_of(rank_mergers(layout_.story.id, mergers, 2), [&](const NodeEndpoint& merger) {
+      return std::ranges::count(former_holders, merger.name, &Host::get_name) > 0;
+    });
+  };
+  while (is_former_holder_chosen()) cluster_->start_host(NodeRole::kMerger);
   simulator_.run_for(20s);
   EXPECT_THAT(fetch_problems(), Contains(HasSubstr("operation id index")));
   EXPECT_LT(append_ids("old"), 200ms);
