@@ -209,9 +209,9 @@ Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareT
 
 **`ZoneLossTest`** stalls etcd for 600 ms instead of 500, which covers an election after a cut in one direction. It is only stricter. Local clusters' etcd has an election timeout of 150 ms instead of 250, as the manual now does.
 
-**Two tests depended on the simulator's random numbers**, which the mergers' poll of etcd shifted. `AFormerHolderAnswersUntilTheNewOnesAreComplete` assumed that 60 new mergers displace both holders, which depends on the story's id.
+**Three tests depended on the simulator's random numbers**, which the mergers' poll of etcd shifted. `AFormerHolderAnswersUntilTheNewOnesAreComplete` assumed that 60 new mergers displace both holders, which depends on the story's id.
 It now adds mergers until they do. `ClaimSurvivesASplitAndFailoversBeforeALossIsAccepted` waited 20 s after the acceptance without renewing a lease of 15 s, which by reading starts with a merger's request for the claim floor.
-It now waits 14 s. No assertion changed.
+It now waits 14 s. `ShardThatCannotReachTheOwnerUsesItsFollowers` assumed that one of 60 random writers selects the shard, and now adds one that does. No assertion changed.
 
 **Renames only.** In `pack_archive_test.cc`, `lost_manifest_segment_test.cc`, `story_lifecycle_test.cc`, `test_story_commands.py`, `test_rolling_upgrade.py` and `bugs.toml`, two test names, some
 identifiers, an owner and a payload got technical terms. No assertion changed.

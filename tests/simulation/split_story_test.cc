@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "core/operation_id.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/protocol/tick.h"
@@ -98,6 +99,11 @@ TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {
     return !has_replica(other, get_leader(owner)) && !has_replica(owner, get_leader(other));
   });
   ASSERT_NE(shard, layout.shards.end());
+  // The random ids of the other writers may all select other shards.
+  WriterId writer_id{1};
+  while (!shard->hash_range.contains(compute_writer_hash(writer_id))) ++writer_id.value;
+  writers.emplace_back(session, kStory, StoryWriterOptions{.waits_for_tick = true, .writer_id = writer_id});
+  run_writers(100ms, 3ms);
   simulator.get_network().cut_link(get_leader(*shard), get_leader(owner));
   simulator.get_network().cut_link(get_leader(owner), get_leader(*shard));
   const auto is_one_probe_timeout = testing::AllOf(testing::Gt(300), testing::Lt(500));
