@@ -1,5 +1,6 @@
 // Measures, in simulated time and with default settings, the time-to-final of events while a leader fails.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <deque>
 #include <list>
@@ -118,6 +119,18 @@ TEST_P(FailoverLatencyTest, KilledLeader) {
 TEST_P(FailoverLatencyTest, PausedLeader) {
   cluster_.get_host(kKeeper).process->pause();
   EXPECT_LE(measure_time_to_final(4s), 150);
+}
+
+// See journal/bugs/stolen-time-delays-failover.md.
+TEST_P(FailoverLatencyTest, KnownIssuePausedLeaderWhoseHostStealsCpuTime) {
+  SimulatedProcess& process = *cluster_.get_host(kKeeper).process;
+  for (Host& host : cluster_.get_hosts()) host.process->set_stolen_share(0.4);
+  ASSERT_LE(measure_time_to_final(3s), 150);
+  process.pause();
+  const int64_t time_to_final_ms = measure_time_to_final(2s);
+  fmt::print("time_to_final_ms={}\n", time_to_final_ms);
+  EXPECT_LT(time_to_final_ms, 1000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(time_to_final_ms, 300), "time_to_final_ms");
 }
 
 TEST_P(FailoverLatencyTest, LeaderWithoutPower) {

@@ -1,4 +1,5 @@
 // The balancer on 81 modeled keepers whose hosts steal CPU time. See journal/slow-machines.md.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <algorithm>
@@ -70,6 +71,27 @@ TEST(StolenTimeTest, ShardsLeaveTheMachinesThatLoseCpuTimeAndNoReplicaMoves) {
     EXPECT_LE(run.get_cluster().count_shards(hot_story), 20U);
   }
   EXPECT_LT(late_share, 0.15);  // It is 0.24 if such moves have the rate limit of the others.
+}
+
+// Returns the number of events that keeper 40 leads from 20 to 40 s after its host began to steal 0.8 cores. The hosts
+// of `earlier_slow_count` other keepers steal 0.3 cores from the start, which `slow_event_count` does not include.
+double count_events_of_a_later_slow_keeper(int earlier_slow_count) {
+  ModeledCluster cluster(1, /*has_zones=*/true);
+  for (int index = 0; index < kKeeperCount; ++index) cluster.set_stolen_cores(index, index < earlier_slow_count ? 0.3 : 0);
+  cluster.run_for(20s);
+  cluster.add_zipf_stories(999, 300'000, 5s);
+  cluster.run_for(10s);
+  cluster.set_stolen_cores(40, 0.8);
+  cluster.run_for(20s);
+  return cluster.run_for(20s).slow_event_count;
+}
+
+// See journal/bugs/sudden-load-and-slow-keepers.md.
+TEST(StolenTimeTest, KnownIssueStoriesLeaveAKeeperThatBecomesSlowAfterOthers) {
+  ASSERT_EQ(count_events_of_a_later_slow_keeper(0), 0);
+  const double slow_event_count = count_events_of_a_later_slow_keeper(12);
+  fmt::print("slow_event_count={:.0f}\n", slow_event_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow_event_count, 0), "slow_event_count");
 }
 
 }  // namespace

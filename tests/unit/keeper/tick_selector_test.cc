@@ -1,5 +1,6 @@
 #include "keeper/tick_selector.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace storylog::keeper {
@@ -113,6 +114,21 @@ TEST_F(TickSelectorTest, WrongPredictionIsRetriedLessAndLessOften) {
 TEST_F(TickSelectorTest, StepToAnOverloadReachesTheLongTickQuickly) {
   EXPECT_EQ(apply_load(20, 200), kFastTicks);
   EXPECT_EQ(apply_load(1200, 50, 600ms), kLongTicks);
+}
+
+// See journal/bugs/sudden-load-and-slow-keepers.md.
+TEST_F(TickSelectorTest, KnownIssueStepToALoadThatFitsTheLongTickQueuesUnder100MsOfWork) {
+  apply_load(300, 2);
+  double backlog_ms = 0;
+  double max_backlog_ms = 0;
+  for (Duration time = 0s; time < 5s; time += 100ms) {
+    apply_load(300, 200, 100ms);
+    backlog_ms = std::max(backlog_ms + 100 * (utilization_ - 1), 0.0);
+    max_backlog_ms = std::max(max_backlog_ms, backlog_ms);
+  }
+  ASSERT_EQ(backlog_ms, 0);
+  RecordProperty("max_backlog_ms", std::to_string(max_backlog_ms));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_backlog_ms, 100), "max_backlog_ms");
 }
 
 TEST_F(TickSelectorTest, RampNeverSaturatesTheKeeperWhileALongerTickWouldSuffice) {

@@ -1,4 +1,6 @@
 // A follow with the default start resumes below a story's cutoff if, and only if, it has missed no event.
+#include <gtest/gtest-spi.h>
+
 #include "client/read/range_reader.h"
 #include "client/read/read_position.h"
 #include "coordinator/stories/membership_service.h"
@@ -58,11 +60,19 @@ class ExpiredResumptionTest : public TierCluster, public testing::WithParamInter
   }
 
   // Has the effect of a restore on the story's record.
-  void suspend_retention() {
+  void suspend_retention(Timestamp expired_through = {}) {
     const std::string key = make_story_key(kStoryPath);
     auto record = *deserialize_versioned<StoryRecord>(simulator_.get_metadata().get_key(key).value().value);
     record.is_retention_suspended = true;
+    record.expired_through = std::max(record.expired_through, expired_through);
     simulator_.get_metadata().put_key(key, serialize_versioned(record));
+  }
+
+  // Requires that the story's events have already expired, so that the follow cannot miss one.
+  void expect_unnecessary_expiry(const std::string& cursor) {
+    const std::optional<ErrorCode> error_code = resume_follow(cursor);
+    ASSERT_EQ(error_code.value_or(ErrorCode::kExpired), ErrorCode::kExpired);
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_code, std::nullopt), "error_code");
   }
 
   void wait_until_deleted(Timestamp timestamp) {
@@ -130,6 +140,32 @@ TEST_P(ExpiredResumptionTest, CursorWithoutARunningTimeFailsAsBefore) {
   const std::string cursor = *read_first_cursor();
   const FollowOrigin released_origin{decode_follow_origin(cursor).deleted_through};
   EXPECT_EQ(resume_follow(encode_cursor(*decode_cursor(cursor), released_origin)), ErrorCode::kExpired);
+}
+
+// For the next three tests, see journal/bugs/resumed-follow-unnecessary-expiry.md.
+TEST_P(ExpiredResumptionTest, KnownIssueSkipsEventsThatHadExpiredBeforeARecentChangeOfTheRetention) {
+  simulator_.run_for(kRetention + 10s);
+  set_retention(0s);
+  expect_unnecessary_expiry(*read_first_cursor());
+}
+
+TEST_P(ExpiredResumptionTest, KnownIssueSkipsEventsThatHadExpiredBeforeASuspension) {
+  simulator_.run_for(kRetention + 10s);
+  suspend_retention(end_);
+  simulator_.run_for(5s);
+  expect_unnecessary_expiry(*read_first_cursor());
+}
+
+TEST_P(ExpiredResumptionTest, KnownIssueSkipsExpiredEventsIfOnlyAKeeperConfirmedTheLayouts) {
+  ASSERT_TRUE(read_first_cursor());  // Caches the layouts.
+  simulator_.run_for(kRetention + 10s);
+  SimulatedProcess& coordinator = *cluster_->get_host("coordinator-0").process;
+  coordinator.pause();
+  const std::string cursor = *read_first_cursor();
+  coordinator.resume();
+  simulator_.run_for(5s);
+  ASSERT_EQ(resume_follow(*read_first_cursor()), std::nullopt);
+  expect_unnecessary_expiry(cursor);
 }
 
 INSTANTIATE_TEST_SUITE_P(ListAndChronicle, ExpiredResumptionTest, testing::Bool());
