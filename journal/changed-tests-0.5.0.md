@@ -142,28 +142,28 @@ Someone other than its author read each of the first three changes.
 | `lease_checks.py` accepts a status without its payload if `complete` is false | `claims.md` permits exactly that. Other bytes still fail |
 | The test of stalled HTTP reads sets `http.idle_timeout` to a day | The default closed the reads once a starved run exceeded 60 s. The assertions are the same |
 | The runbook's `claims list` has a timeout of 60 s instead of 10 s | Looser in time, like the file's other calls. It now fails on an error, which it took for an empty list |
-| `AFastClaimAndASlowActivationNeedOneEpoch` is no longer an expected failure | Stricter |
-| `FailoverLatencyTest.LeaderThatOnlyClientsReach` allows 150 ms instead of 230 | Stricter |
+| `AFastClaimAndASlowActivationNeedOneEpoch` is no longer an expected failure | Reviewed. Stricter |
+| `FailoverLatencyTest.LeaderThatOnlyClientsReach` allows 150 ms instead of 230 | Reviewed. Stricter |
 | `ListingOutlivesTheCompactionOfItsFirstRevision` paces the listing by its writes | Reviewed. It still fails unless a listing outlives its first revision, and then requires every key at one revision |
 | `ClosedLoopTest` bounds the mean and the worst of 16 seeds | Reviewed. Looser for a single seed, since two may have 2-2.5%. It has 16 seeds instead of four, and a mean of 1.1% that no earlier limit implied. It concerns a model's delays, not answers |
 | The bound on a split story's registrations is four times higher | Reviewed. The bound is still one registration for each shard and slot, and the limit of 30 ms on the latency is the same |
-| `test_handled_interrupt_shortens_no_later_close` and `test_sigint_bounds_the_close_of_an_asyncio_writer` have no expected failures | Stricter. The first has one more case, and its former expected failure waits 3 s like the others |
+| `test_handled_interrupt_shortens_no_later_close` and `test_sigint_bounds_the_close_of_an_asyncio_writer` have no expected failures | Reviewed. Stricter. The first has one more case, and its former expected failure waits 3 s like the others |
 | `test_follow_resumes_below_events_that_had_expired_before_it_began` is no expected failure, and sets the retention when it creates the story | Reviewed. The fixed bug is still covered, but only for a retention that precedes the follow by a step. A retention that was changed within the running time's last step before the follow counts as changed after it, which a slow run would have hit. It now also requires the skipped story |
 | `KnownIssueMakeCursorLacksTheDefaultStart` became `CursorOfAnEventKeepsTheDefaultStart` and `CursorOfATimeIsAnExplicitStart` | Reviewed. The first test requires the exact events. The old test's case remains an error, and never a shorter answer. It made its cursor from a time alone, which cannot carry a follow's origin. The second test has its steps, and expects `EXPIRED` |
-| The expected failures of a follow's lost chronicle, a chronicle's open start, and a removed shard without etcd are ordinary tests | Stricter. They also read a recreated story, use asyncio, and replay the appended events |
+| The expected failures of a follow's lost chronicle, a chronicle's open start, and a removed shard without etcd are ordinary tests | Reviewed. Stricter. They also read a recreated story, use asyncio, and replay the appended events |
 | `ReplayHasNoIdTwiceIfItIsReusedWhileNowIsResolved` lets the followers apply the id floor before it heals the links | Reviewed. The wait removed the race with a follower. **Restored** as `ReplayHasNoIdTwiceIfAFollowerMayLackTheFloor`, which has the old timing and accepts exactly the two documented outcomes. The keepers' watch of the nodes changed its schedule to one in which the replay returns the first event and is then `EXPIRED`, as documented. That happened in 1 of 300 schedules before the watch, 2 of 100 with it, and 0 of 300 with the wait |
 | The test of `archive verify` without packs waits until the mirror has their publication | Reviewed. The wait precedes the damage, and the assertion is the same. An earlier mirror gives `DATA_LOSS` with the range, but without the key |
 | `ClosedLoopDistributionTest` does not run with ASan | Reviewed. The release build still checks the limits. It had not ended after 270 s. `ClosedLoopTest` runs the scenario there with one seed |
 | The control of the archive copy accepts `incomplete` beside `DATA_LOSS` | Reviewed: looser. It failed once with `incomplete`, probably because its mirror preceded the publication. **Restored:** it waits for the mirror, and requires `DATA_LOSS` |
 | `ReplacedOwnerCannotFinishAfterTheTakeoverHasExpired` waits 10 ms for its first lease of 1 ms to end | Reviewed. The assertions are the same. Its setup required the second take to arrive after that lease, which another schedule broke |
 | `test_one_surviving_log_keeps_its_events_and_new_claims_need_acceptance` kills the surviving keeper first | Reviewed. The assertions are the same. It timed out once. A failover between the kills is the inferred cause, as in the spool's test |
-| `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Stricter. The take must win during the outage |
+| `NewClaimSucceedsWithoutTheArchive` is no longer an expected failure | Reviewed. Stricter: the take must win during the outage, so the retry after it is gone |
 | `test_cluster_version.py` passes the program to run as an argument | Reviewed. The assertions are the same |
 | `ReportedLoadDoesNotDependOnTheTick` became `ReportedLoadExcludesOnlyTheCpuTimeSpentOnLatency` | Reviewed. It follows the design, and an exact value replaces a tolerance. At the longest tick, it now expects the measured utilization, because [the scaled one disabled the balancer](steady-path-limits.md) |
 | `CoordinatorLearnsAMissedDeletionFromItsPeers` is no longer expected to fail | Reviewed. Stricter: it also requires that another story stays live |
 | `LookupReadsFewSegmentsWhileBothHoldersAreDown` is no longer expected to fail, and uploads id files every 10 s | Reviewed. The limit is the same. The default interval, three hours, exceeds the test's five minutes of history |
 | The simulation and the fault campaign also draw `tiers.evict_ids_after` | Reviewed. It adds a setting |
-| `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Stricter. It also renews the claim |
+| `ClaimOutlastsTheRetentionWhileItsLoadLacksAMerger` is no longer an expected failure | Reviewed. Stricter. It also renews the claim |
 | `expect_no_garbage` in `pack_test.cc` counts statistics and prefix rollups | Reviewed. A manifest must have statistics, a permanent pack above 128 KiB may, and no other pack may. Only the last permanent pack has a prefix rollup |
 | `ListingVisitsEachKeyABoundedNumberOfTimes` pauses the member for 21 s instead of 4 s | Reviewed. The limits on keys and requests are the same. The pause must exceed the 20 s after which a page of a large listing now times out |
 | Half of the simulation's seeds request summaries, and most of their payloads are then JSON. The MCP test lists the tool `summarize` | Reviewed. They add checks, each payload is still unique, and the list of tools is still compared exactly |
@@ -198,14 +198,16 @@ the pages of events, rows and skipped stories. Reviewed: stricter.
 **`ClaimMigrationTest.LeaseOfALongClaimOutlastsItsExpiredTake`** now also sets `RunningTime::legacy_end`, as a real upgrade does. Without it, a [full load](bugs/full-load-ends-paused-lease.md) cannot tell an
 ended claim from a paused one. The assertions and the time of the load are unchanged, and `test_released_leases.py` checks the same with a directory of 0.4.0. That bug's two expected failures now pass. Reviewed: as strict.
 
-**`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. It is only stricter.
+**`ZoneTest.ClusterMovesItsCopiesOnceItsNodesHaveZones`** now also requires a time-to-final below 1 s. Reviewed: stricter.
 
 **`FakeMember` in `gateway_load_test.cc`** waits for the last brace of a request. It parsed a nested one too early if the network split it there. No assertion changed. Reviewed: as strict.
 
 **`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
 Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.
 
-**`ZoneLossTest`** stalls etcd for 600 ms instead of 500, which covers an election after a cut in one direction. It is only stricter. Local clusters' etcd has an election timeout of 150 ms instead of 250, as the manual now does.
+**`ZoneLossTest`** stalls etcd for 600 ms instead of 500, which covers an election after a cut in one direction. Reviewed: stricter, with the same limits. Local clusters' etcd has an election timeout of 150 ms instead of 250, as the manual now does.
 
 **Renames only.** In `pack_archive_test.cc`, `lost_manifest_segment_test.cc`, `story_lifecycle_test.cc`, `test_story_commands.py`, `test_rolling_upgrade.py` and `bugs.toml`, two test names, some
-identifiers, an owner and a payload got technical terms. No assertion changed.
+identifiers, an owner and a payload got technical terms. Reviewed: no assertion changed.
+
+**Shared set-up only.** `CompactionContinuesAfterARestartWithANearlyFullDisk` calls a fixture method with its former lines, and `ExpiredResumptionTest::suspend_retention` has an optional cutoff. No assertion changed.

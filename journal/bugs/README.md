@@ -10,6 +10,12 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers freezes most partitions again
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
+- [sudden-load-and-slow-keepers](sudden-load-and-slow-keepers.md): A sudden load queues, and a keeper that becomes slow keeps its stories
+- [stolen-time-delays-failover](stolen-time-delays-failover.md): A failover is slow on a machine that loses CPU time
+- [first-appends-time-out](first-appends-time-out.md): Appends time out when 80,000 writers create their stories at once
+- [resumed-follow-unnecessary-expiry](resumed-follow-unnecessary-expiry.md): A resumed follow is `EXPIRED` although it has missed no event
+- [outdated-mirrors-list-all-keys](outdated-mirrors-list-all-keys.md): Each coordinator with an outdated mirror lists all of etcd
+- [full-disk-delays-erasure](full-disk-delays-erasure.md): Open events delay the erasure of a deleted story on a nearly full disk
 
 ## Expiry and id reuse
 

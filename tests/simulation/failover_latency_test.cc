@@ -128,7 +128,6 @@ TEST_P(FailoverLatencyTest, KnownIssuePausedLeaderWhoseHostStealsCpuTime) {
   ASSERT_LE(measure_time_to_final(3s), 150);
   process.pause();
   const int64_t time_to_final_ms = measure_time_to_final(2s);
-  fmt::print("time_to_final_ms={}\n", time_to_final_ms);
   EXPECT_LT(time_to_final_ms, 1000);
   EXPECT_NONFATAL_FAILURE(EXPECT_LE(time_to_final_ms, 300), "time_to_final_ms");
 }

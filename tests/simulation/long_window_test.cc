@@ -100,6 +100,19 @@ class LongWindowTest : public testing::Test {
     simulator_.run_for(2s);
   }
 
+  void restart_keepers_with_nearly_full_disks() {
+  constexpr uint64_t kCapacityBytes = 64 * kMiB;  // Half of it is the reserve.
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    SimulatedMachine& machine = cluster_.get_host(name).machine;
+    machine.cut_power();
+    FileSystem& file_system = machine.start_process().get_file_system();
+    const uint64_t filler_bytes = kCapacityBytes * 2 / 5 - machine.get_disk().get_used_bytes();
+    ASSERT_TRUE(write_file_atomically(file_system, "/data/filler", std::string(filler_bytes, '\0')));
+    machine.get_disk().get_faults().capacity_bytes = kCapacityBytes;
+  }
+  simulator_.run_for(10s);
+}
+
   std::vector<std::string> list_files_with(std::string_view text) {
     std::vector<std::string> paths;
     for (Host& host : cluster_.get_hosts()) {
@@ -341,25 +354,35 @@ TEST_F(NearlyFullIndexTest, OpenEventsDoNotDelayTheErasureOfADeletedStory) {
 
 TEST_F(LongWindowTest, CompactionContinuesAfterARestartWithANearlyFullDisk) {
   constexpr std::string_view kPayload = "a secret payload";
-  constexpr uint64_t kCapacityBytes = 64 * kMiB;  // Half of it is the reserve.
   const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 15ms);
   std::string open_payload(200 * kKiB, '\0');
   std::ranges::generate(open_payload, [this] { return session_.get_runtime().generate_random(); });
   ASSERT_TRUE(append_event(kStory, {.payload = open_payload, .operation_id = "kept"}));
   simulator_.run_for(3min);
-  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
-    SimulatedMachine& machine = cluster_.get_host(name).machine;
-    machine.cut_power();
-    FileSystem& file_system = machine.start_process().get_file_system();
-    const uint64_t filler_bytes = kCapacityBytes * 2 / 5 - machine.get_disk().get_used_bytes();
-    ASSERT_TRUE(write_file_atomically(file_system, "/data/filler", std::string(filler_bytes, '\0')));
-    machine.get_disk().get_faults().capacity_bytes = kCapacityBytes;
-  }
-  simulator_.run_for(10s);
+  ASSERT_NO_FATAL_FAILURE(restart_keepers_with_nearly_full_disks());
   ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
   call_coordinator(DeleteStoryRequest{story.path, story.id});
   ASSERT_THAT(list_files_with(kPayload), testing::Not(IsEmpty()));
   simulator_.run_for(5min);
+  EXPECT_THAT(list_files_with(kPayload), IsEmpty());
+  EXPECT_THAT(*replay_ids({}), ElementsAre("kept"));
+}
+
+// See journal/bugs/full-disk-delays-erasure.md.
+TEST_F(LongWindowTest, KnownIssueOpenEventsDoNotDelayAnErasureOnANearlyFullDisk) {
+  constexpr std::string_view kPayload = "a secret payload";
+  const StoryDescriptor story = create_story_in_partition(create_story(kStory, 1h).shards.front().partition, 15ms);
+  ASSERT_NO_FATAL_FAILURE(restart_keepers_with_nearly_full_disks());
+  std::string open_payload(200 * kKiB, '\0');
+  std::ranges::generate(open_payload, [this] { return session_.get_runtime().generate_random(); });
+  ASSERT_TRUE(append_event(kStory, {.payload = open_payload, .operation_id = "kept"}));
+  ASSERT_TRUE(append_event(story.path, {.payload = kPayload}));
+  call_coordinator(DeleteStoryRequest{story.path, story.id});
+  simulator_.run_for(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(list_files_with(kPayload), IsEmpty()), "list_files_with");
+
+  for (Host& host : cluster_.get_hosts()) host.machine.get_disk().get_faults().capacity_bytes = 100 * kGiB;
+  simulator_.run_for(3min);
   EXPECT_THAT(list_files_with(kPayload), IsEmpty());
   EXPECT_THAT(*replay_ids({}), ElementsAre("kept"));
 }

@@ -90,7 +90,6 @@ double count_events_of_a_later_slow_keeper(int earlier_slow_count) {
 TEST(StolenTimeTest, KnownIssueStoriesLeaveAKeeperThatBecomesSlowAfterOthers) {
   ASSERT_EQ(count_events_of_a_later_slow_keeper(0), 0);
   const double slow_event_count = count_events_of_a_later_slow_keeper(12);
-  fmt::print("slow_event_count={:.0f}\n", slow_event_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(slow_event_count, 0), "slow_event_count");
 }
 

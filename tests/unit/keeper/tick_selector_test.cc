@@ -127,7 +127,6 @@ TEST_F(TickSelectorTest, KnownIssueStepToALoadThatFitsTheLongTickQueuesUnder100M
     max_backlog_ms = std::max(max_backlog_ms, backlog_ms);
   }
   ASSERT_EQ(backlog_ms, 0);
-  RecordProperty("max_backlog_ms", std::to_string(max_backlog_ms));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_backlog_ms, 100), "max_backlog_ms");
 }
 

@@ -7,7 +7,7 @@ namespace {
 
 using OutdatedMirrors = TierCluster;
 
-// See journal/million-stories.md.
+// See journal/bugs/outdated-mirrors-list-all-keys.md.
 TEST_F(OutdatedMirrors, KnownIssueEachCoordinatorListsAllKeysAtItsStart) {
   constexpr uint64_t kKeyCount = 1000;
   scenario_.coordinator_count = 3;
