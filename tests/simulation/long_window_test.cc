@@ -101,17 +101,17 @@ class LongWindowTest : public testing::Test {
   }
 
   void restart_keepers_with_nearly_full_disks() {
-  constexpr uint64_t kCapacityBytes = 64 * kMiB;  // Half of it is the reserve.
-  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
-    SimulatedMachine& machine = cluster_.get_host(name).machine;
-    machine.cut_power();
-    FileSystem& file_system = machine.start_process().get_file_system();
-    const uint64_t filler_bytes = kCapacityBytes * 2 / 5 - machine.get_disk().get_used_bytes();
-    ASSERT_TRUE(write_file_atomically(file_system, "/data/filler", std::string(filler_bytes, '\0')));
-    machine.get_disk().get_faults().capacity_bytes = kCapacityBytes;
+    constexpr uint64_t kCapacityBytes = 64 * kMiB;  // Half of it is the reserve.
+    for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) {
+      SimulatedMachine& machine = cluster_.get_host(name).machine;
+      machine.cut_power();
+      FileSystem& file_system = machine.start_process().get_file_system();
+      const uint64_t filler_bytes = kCapacityBytes * 2 / 5 - machine.get_disk().get_used_bytes();
+      ASSERT_TRUE(write_file_atomically(file_system, "/data/filler", std::string(filler_bytes, '\0')));
+      machine.get_disk().get_faults().capacity_bytes = kCapacityBytes;
+    }
+    simulator_.run_for(10s);
   }
-  simulator_.run_for(10s);
-}
 
   std::vector<std::string> list_files_with(std::string_view text) {
     std::vector<std::string> paths;

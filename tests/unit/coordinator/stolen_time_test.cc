@@ -77,7 +77,8 @@ TEST(StolenTimeTest, ShardsLeaveTheMachinesThatLoseCpuTimeAndNoReplicaMoves) {
 // of `earlier_slow_count` other keepers steal 0.3 cores from the start, which `slow_event_count` does not include.
 double count_events_of_a_later_slow_keeper(int earlier_slow_count) {
   ModeledCluster cluster(1, /*has_zones=*/true);
-  for (int index = 0; index < kKeeperCount; ++index) cluster.set_stolen_cores(index, index < earlier_slow_count ? 0.3 : 0);
+  for (int index = 0; index < kKeeperCount; ++index)
+    cluster.set_stolen_cores(index, index < earlier_slow_count ? 0.3 : 0);
   cluster.run_for(20s);
   cluster.add_zipf_stories(999, 300'000, 5s);
   cluster.run_for(10s);
