@@ -279,5 +279,17 @@ TEST_P(SlowServerLinkTest, WipedDisksAreRestored) {
   expect_reads(1, 12, ReplayOptions());
 }
 
+using SlowMergerLinkTest = SlowLinkTest;
+INSTANTIATE_TEST_SUITE_P(Links, SlowMergerLinkTest, testing::Values(Link{20, 300}), format_link);
+
+// Each of the three mergers receives a third of the events from the keepers, and another third as second copies.
+TEST_P(SlowMergerLinkTest, ABacklogIsMergedWithFewRepeatedTransfers) {
+  for (const Host& host : cluster_.get_hosts()) {
+    if (host.role == NodeRole::kMerger) limit_link(host.get_name(), 0.5);
+  }
+  append_events(1, 120, 1'000'000);
+  expect_merge(1, 3 * compute_transfer_time(2 * 40'000'000));
+}
+
 }  // namespace
 }  // namespace storylog::simulation

@@ -1,21 +1,25 @@
 #include "merger/merge/build_dispatcher.h"
 
+#include <set>
+
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "schema/merger_messages.h"
 
 namespace storylog {
 namespace {
 
-constexpr Duration kMinBuildTimeout = 20s;
-constexpr Duration kMaxBuildTimeout = 160s;
+// Each step of a build has its own timeout, so a reachable builder answers unless its transfers are advancing.
+constexpr Duration kBuildTimeout = 5min;
+constexpr Duration kProbeDelay = 15s;
 
 }  // namespace
 
 BuildDispatcher::BuildDispatcher(Tiers& tiers, Handler on_finished)
-    : tiers_(tiers),
-      on_finished_(std::move(on_finished)),
-      timeout_(kMinBuildTimeout),
-      timer_(tiers.runtime, 500ms, [this] { cancel_builds_of_absent_mergers(); }) {}
+    : tiers_(tiers), on_finished_(std::move(on_finished)), timer_(tiers.runtime, 500ms, [this] {
+        cancel_builds_of_absent_mergers();
+        probe_slow_builders();
+      }) {}
 
 const NodeRecord* BuildDispatcher::find_local_builder() const {
   const std::vector<const NodeRecord*> builders = tiers_.directory.list_available_mergers(MergerOperation::kBuild);
@@ -34,22 +38,11 @@ const NodeRecord* BuildDispatcher::find_least_loaded_builder() const {
 
 BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<PendingRange> pending_ranges) {
   const BuildId id{++last_build_.value};
-  const Build& build = builds_[id] = {builder.disk, {std::move(pending_ranges)}};
+  const Build& build = builds_[id] = {builder.disk, {std::move(pending_ranges)}, tiers_.get_monotonic_time()};
   if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.build_delegated");
-  tiers_.get_rpc_client().call(builder.address, build.request, timeout_,
-                               [this, id, timeout = timeout_,
-                                start_time = tiers_.get_monotonic_time()](const Result<BuildSegmentsReply>& reply) {
-                                 if (builds_.contains(id))
-                                   adapt_timeout(tiers_.get_monotonic_time() - start_time, timeout, reply.has_value());
-                                 finish_build(id, reply);
-                               });
+  tiers_.get_rpc_client().call(builder.address, build.request, kBuildTimeout,
+                               [this, id](const Result<BuildSegmentsReply>& reply) { finish_build(id, reply); });
   return id;
-}
-
-// This merger cannot see the builder's transfers, which on a slow link would exceed a fixed timeout at every attempt.
-void BuildDispatcher::adapt_timeout(Duration duration, Duration timeout, bool has_reply) {
-  if (!has_reply && duration < timeout) return;
-  timeout_ = std::clamp(std::max(2 * duration, timeout_ * 7 / 8), kMinBuildTimeout, kMaxBuildTimeout);
 }
 
 size_t BuildDispatcher::count_builds(const NodeRecord& builder) const {
@@ -90,6 +83,18 @@ void BuildDispatcher::cancel_builds_of_absent_mergers() {
     if (!tiers_.directory.is_live(build.builder)) ids.push_back(id);
   }
   for (const BuildId id : ids) finish_build(id, Error{ErrorCode::kUnavailable, "the builder is not live"});
+}
+
+// Unanswered probes close the connection, which fails its builds.
+void BuildDispatcher::probe_slow_builders() {
+  std::set<DiskId> builders;
+  for (const auto& [id, build] : builds_) {
+    if (tiers_.get_monotonic_time() - build.start_time >= kProbeDelay) builders.insert(build.builder);
+  }
+  for (const DiskId disk : builders) {
+    if (const NodeStatus* builder = tiers_.directory.find_merger(disk))
+      tiers_.get_rpc_client().notify(builder->node.address, GetMergerStatusRequest{builder->node.name});
+  }
 }
 
 }  // namespace storylog

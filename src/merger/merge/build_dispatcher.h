@@ -29,19 +29,19 @@ class BuildDispatcher {
   struct Build {
     DiskId builder;
     BuildSegmentsRequest request;
+    MonotonicTime start_time;
   };
 
   size_t count_builds(const NodeRecord& builder) const;
   bool has_capacity(const NodeRecord& builder) const;
   void finish_build(BuildId id, const Result<BuildSegmentsReply>& reply);
-  void adapt_timeout(Duration duration, Duration timeout, bool has_reply);
   void cancel_builds_of_absent_mergers();
+  void probe_slow_builders();
 
   Tiers& tiers_;
   Handler on_finished_;
   std::map<BuildId, Build> builds_;
   BuildId last_build_;
-  Duration timeout_;
   PeriodicTimer timer_;
 };
 

@@ -15,6 +15,9 @@ constexpr size_t kMaxBuildBytes = 5 * kTargetBuildBytes / 2;
 constexpr Duration kMaxReadDuration = 2s;
 // A single pending range delays no other, and each part of it costs a dozen round trips and the pages in flight.
 constexpr Duration kMaxSingleReadDuration = 8s;
+// Its rest could start only after the first part is stored, while the story's later ranges time out unpublished. So
+// only a read that is slower than this is cut short.
+constexpr Duration kMaxReadDurationPerMiB = 2s;
 constexpr size_t kReadConcurrency = 16;
 constexpr size_t kMaxQueuedBuildCount = 16;
 
@@ -95,6 +98,8 @@ void SegmentBuilder::read_pending_range(Build& build, size_t index, const Task& 
   if (!has_budget(build)) return on_done();
   const auto consume_budget = [this, &build](size_t size_bytes) {
     build.size_bytes += size_bytes;
+    if (build.pending_ranges.size() == 1)
+      build.read_deadline += kMaxReadDurationPerMiB * static_cast<int64_t>(size_bytes) / int64_t{kMiB};
     return has_budget(build);
   };
   const auto on_read = [&build, index, on_done](Result<PendingRangeContent> content) {

@@ -13,13 +13,16 @@ constexpr Duration kReportTimeout = 1s;
 constexpr Duration kStandbyDuration = 5s;  // Exceeds the time between two polls, even if they time out.
 constexpr Duration kMaxFailureDuration = 5s;
 constexpr Duration kMaxMergeDuration = 30s;
+// For reading and copying a shard's first pending range on a slow link, where a second owner would double the traffic.
+constexpr Duration kMaxMergeDurationPerMiB = 2s;
 
 }  // namespace
 
 ShardPoller::ShardPoller(Tiers& tiers)
-    : tiers_(tiers), timer_(tiers.runtime, std::clamp<Duration>(tiers.options.merge_after / 4, 50ms, 1s), [this] {
-        poll_partitions();
-      }) {
+    : tiers_(tiers),
+      rpc_client_(tiers.runtime, /*has_priority=*/true, kIdleConnectionTimeout),
+      timer_(tiers.runtime, std::clamp<Duration>(tiers.options.merge_after / 4, 50ms, 1s),
+             [this] { poll_partitions(); }) {
   tiers.server.register_handler<DelegatePollingRequest>(
       [this](const DelegatePollingRequest& request, const Responder<EmptyReply>& responder) {
         polls_[request.partition].delegated_until = tiers_.get_monotonic_time() + kStandbyDuration;
@@ -64,7 +67,10 @@ void ShardPoller::list_shards(PartitionId partition, ShardId start_after) {
     shards = std::vector<ShardDescription>();
     poll.is_pending = false;
   };
-  tiers_.session.call_leader(partition, ListUnpublishedShardsRequest{partition, start_after}, kPollTimeout, on_reply);
+  client::start_leader_call(tiers_.session, partition,
+                            {rpc_client_, ListUnpublishedShardsRequest{partition, start_after},
+                             Callback<ListUnpublishedShardsReply>(on_reply)},
+                            kPollTimeout);
 }
 
 void ShardPoller::handle_poll_failure(PartitionId partition, const Error& error) {
@@ -75,8 +81,7 @@ void ShardPoller::handle_poll_failure(PartitionId partition, const Error& error)
   poll.stalled_paths.clear();
   if (now < poll.delegated_until) return;
   for (const NodeEndpoint& standby : rank_mergers(StoryId{partition.value}, tiers_.directory.get_mergers(), 2)) {
-    if (standby.name != tiers_.self.name)
-      return tiers_.get_rpc_client().notify(standby.address, DelegatePollingRequest{partition});
+    if (standby.name != tiers_.self.name) return rpc_client_.notify(standby.address, DelegatePollingRequest{partition});
   }
 }
 
@@ -91,7 +96,9 @@ void ShardPoller::detect_stalls(PartitionPoll& poll, Duration merge_delay) {
     const auto previous = previous_shards.find(shard.shard.id);
     if (previous != previous_shards.end() && previous->second.trimmed_through == shard.trimmed_through)
       progress = previous->second;
-    if (now - progress.unchanged_since > timeout) poll.stalled_paths[shard.story.id] = shard.story.path;
+    const auto range_mib = static_cast<int64_t>(std::min(shard.size_bytes, kTargetBuildBytes) / kMiB);
+    if (now - progress.unchanged_since > timeout + range_mib * kMaxMergeDurationPerMiB)
+      poll.stalled_paths[shard.story.id] = shard.story.path;
   }
 }
 
@@ -128,7 +135,7 @@ void ShardPoller::send_report(const NodeEndpoint& owner, const ReportShardsReque
     for (const StoryId story : reply->failing_stories)
       failing_until_[story] = tiers_.get_monotonic_time() + kStandbyDuration;
   };
-  tiers_.get_rpc_client().call(owner.address, report, kReportTimeout, on_reply);
+  rpc_client_.call(owner.address, report, kReportTimeout, on_reply);
 }
 
 void ShardPoller::add_problems(Problems& problems) const {

@@ -44,6 +44,9 @@ class ShardPoller {
   void add_problems(Problems& problems) const;
 
   Tiers& tiers_;
+  // Has its own connections. On a slow link, the pages and files of builds would delay a report for so long that the
+  // owner forgets the story, and builds all of its pending ranges again.
+  RpcClient rpc_client_;
   std::map<PartitionId, PartitionPoll> polls_;
   std::map<StoryId, MonotonicTime> failing_until_;
   PeriodicTimer timer_;

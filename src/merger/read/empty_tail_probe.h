@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 #include <memory>
 
 #include "client/read/range_reader.h"
@@ -19,13 +20,20 @@ class EmptyTailProbe {
   void find_empty_through(const StoryDescriptor& story, Timestamp start, Timestamp end, Duration wait,
                           const Callback<Timestamp>& callback);
 
+  // Returns the result of a recent probe from `start`, if that found a large event, which each probe transfers again.
+  // The keepers may have trimmed the event since.
+  std::optional<Timestamp> find_cached_result(StoryId story, Timestamp start) const;
+
  private:
   using Readers = std::list<RangeReader>;
+  using ProbeKey = std::pair<StoryId, Timestamp>;  // With the requested start.
 
-  void read_until_event(Readers::iterator reader, Timestamp start, const Callback<Timestamp>& callback);
+  void read_until_event(Readers::iterator reader, ProbeKey key, Timestamp start, const Callback<Timestamp>& callback);
+  void cache_result(ProbeKey key, const Event& first_event);
 
   const MergerContext& context_;
   Readers readers_;
+  std::map<ProbeKey, Timestamp> cached_results_;
 };
 
 }  // namespace storylog

@@ -119,6 +119,8 @@ void TierReadService::report_watermarks(const GetWatermarksRequest& request,
           responder.send_reply({*empty_through, is_fully_archived ? *empty_through : published.archived_through,
                                 published.totals, published.deleted_through});
         };
+        if (const auto empty_through = tail_probe_.find_cached_result(request.story.id, published.merged_through))
+          return on_probed(*empty_through);
         tail_probe_.find_empty_through(request.story, published.merged_through, now, 0s, on_probed);
       });
 }
