@@ -1,5 +1,6 @@
 // A summary equals one that is computed from the appended events, in every tier and after every change of the story.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/read/shared_read_state.h"
 #include "client/read/summary_reader.h"
@@ -377,6 +378,33 @@ TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
   simulator_.run_for(5s);
   const Result<ReadTierReply> after_cut = confirm_range();
   EXPECT_TRUE(!after_cut && after_cut.error().code == ErrorCode::kDataLoss);
+}
+
+// The expected failure is in journal/bugs/stale-summary-after-accepted-loss.md.
+TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
+  create_stories();
+  archive_rounds(5, 50);
+  const Extent lost = get_catalog_record().extents.at(2);
+  const NodeEndpoint merger = layout_.mergers.back();
+  const auto read_range = [&] {
+    const ReadTierRequest request{.story = layout_.story.id, .position = {lost.start}, .end = lost.end};
+    return wait_for_result<ReadTierReply>(
+        [&](auto callback) { session_->get_rpc_client().call(merger.address, request, 10s, callback); });
+  };
+  ASSERT_TRUE(read_range());
+  cut_off_from_servers(merger.name);
+  simulator_.run_for(10s);
+  for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
+  AcceptStoryLossRequest acceptance{kStoryPath};
+  acceptance.object_keys = {make_archive_key(lost)};
+  send_request(acceptance);
+  simulator_.run_for(10s);
+  const bool is_served_during_cut = read_range().has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served_during_cut), "is_served_during_cut");
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  const Result<ReadTierReply> reply = read_range();
+  EXPECT_TRUE(!reply && reply.error().code == ErrorCode::kDataLoss);
 }
 
 TEST_F(SummaryTest, IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator) {

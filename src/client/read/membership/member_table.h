@@ -81,7 +81,7 @@ class MemberTable {
   void add_story(StoryId story, const std::string& path, Timestamp created_at, bool is_registered = true);
   void resume_story(StoryId story, PendingStory& pending);
   void apply_record(const StoryRecord& record, Timestamp frontier, Timestamp lost_through);
-  void report_retired_stories(const StoryRecord& registry, Timestamp frontier);
+  void report_retired_stories(const StoryRecord& registry, Timestamp frontier, Timestamp lost_through);
 
   StorySet& stories_;
   const Scope scope_;

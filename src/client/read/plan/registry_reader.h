@@ -37,7 +37,7 @@ class RegistryReader {
   // Applies all entries again.
   void rewind_registry();
   void open_registry(Timestamp start);
-  void replace_lost_range(Timestamp lost_through);
+  void replace_lost_range(Timestamp max_end);
   void apply_entries();
   void cache_final_entries();
   void request_layout(StoryId story);
