@@ -43,8 +43,8 @@ and again after its first entry. A keeper that was recently slow now says so, an
 ## Merges
 
 A build read for 2 s, and a built range was dropped after waiting 30 s for an earlier one. On slow links the later builds took the first one's bandwidth, and were then dropped.
-A story now starts no later range while a built one has waited for 5 s, a single range is read for 8 s, and the builds' timeout doubles when it is exceeded.
-In the simulator, three mergers with 20 Mbit/s merge 120 MB in 114 s, or in 164 s with round trips of 300 ms. One link would carry those bytes in 48 s, so builds still waste over half of it.
+In the first fix, a story started no later range while a built one had waited for 5 s, a single range was read for 8 s, and the builds' timeout doubled when it was exceeded.
+In the simulator, three mergers with 20 Mbit/s then merged 120 MB in 114 s, or in 164 s with round trips of 300 ms. One link would carry those bytes in 48 s, so builds still wasted over half of it.
 
 That time depends on the schedule. `ALargeBacklogIsMergedOverTheMergersLinks` allows 212 s with 20 Mbit/s and 300 ms. These are its seeds 1 to 12:
 
@@ -57,7 +57,25 @@ That time depends on the schedule. `ALargeBacklogIsMergedOverTheMergersLinks` al
 | And built ranges that wait 300 s for publication | 124-374 | 316 | 2 |
 | And both the 160 s and the 300 s | 122-219 | 189 | 1 |
 
-The guess that repeated builds explain the slow schedules was wrong: with both long timeouts, no build times out, and seeds 1 and 8 stay slow. No variant was kept, and the cause is unknown.
+The guess that repeated builds explain the slow schedules was wrong: with both long timeouts, no build times out, and seeds 1 and 8 stay slow. No variant was kept.
+
+**The causes** appeared in a trace of large frames and of the owner's plan. In one schedule of 371 s, the mergers received 1,196 MB of pages and built and copied 631 MB, for 120 MB of events.
+
+1. Polls and reports waited behind pages and file parts on the same connections. After 4 s without a report the owner forgot the story, with all of its builds, and began again.
+2. A read that was cut at 8 s discarded its prefetched pages. Its rest started only after its copy, so the later ranges passed their 30 s and were built again.
+3. Builds that advanced timed out, and 35 s without a trim started a second owner, which repeated all builds.
+4. Each `GetWatermarksRequest` made the owner read the first unmerged event of 1 MB, with prefetches and hedges: about 60 MB in a minute.
+
+| Cumulative change | Seeds | Seconds | Pages, MB | Copies, MB |
+|---|---|---|---|---|
+| The poller has its own connections | 6 | 130-193 | 353-507 | 158-228 |
+| And a builds' timeout of 60 s | 6 | 135-174 | 350-465 | 153-203 |
+| And reads of 30 s, with a timeout of 80 s | 6 | 66-117 | 211-468 | 120-254 |
+| **Chosen:** those connections; a read's deadline and the stall timeout grow by 2 s per MiB; a slow builder is probed instead of timed out; a probe that found a large event is cached for 15 s | 18 | 45-57 | 161-167 | 120 |
+
+Reads of 16 s took 86-229 s. Two builds at a time for each merger, with reads of 30 s, took 66-138 s. The parts of the last step were measured only together.
+Each link must carry 80 MB, which takes 32 s. The remaining 40 MB of pages were not attributed; hedges and probes are the candidates.
+The cost is that an owner that stalls silently with a large backlog gets its standby up to 32 s later.
 
 ## Jumbo frames
 
