@@ -77,6 +77,17 @@ Reads of 16 s took 86-229 s. Two builds at a time for each merger, with reads of
 Each link must carry 80 MB, which takes 32 s. The remaining 40 MB of pages were not attributed; hedges and probes are the candidates.
 The cost is that an owner that stalls silently with a large backlog gets its standby up to 32 s later.
 
+**One slow merger among fast ones** had depended on the timeout of 20 s. So a build is now given to another merger after 8 times the duration of a large one, and 20 s at least. Seconds, for 6 seeds:
+
+| Slow link | Timeout of 20 s | Probes alone | Probes and that rule |
+|---|---|---|---|
+| One merger, 6 Mbit/s | 17-500 | 101-200 | 26-188 |
+| One merger, 2 Mbit/s | 48-319 | 124-742 | 26-192 |
+| All three, 20 Mbit/s | | 45-51 | 45-51 |
+
+**Remaining waste**, from one seed with probes alone: 360 MB at 20 Mbit/s take 722 s, and 120 MB at 10 Mbit/s take 194 s, because built ranges are dropped after 30 s. Neither ended within 1,500 s before.
+120 MB at 5 Mbit/s still do not.
+
 ## Jumbo frames
 
 An echo of 9,216 bytes for every keeper, paused after a slow one, made 8 of 400 schedules of `LowBandwidthLeader` freeze for 303 to 350 ms. The first echo on the slow link

@@ -12,12 +12,16 @@ namespace {
 // Each step of a build has its own timeout, so a reachable builder answers unless its transfers are advancing.
 constexpr Duration kBuildTimeout = 5min;
 constexpr Duration kProbeDelay = 15s;
+// A build that takes this many times as long as a large one has a slow builder or holder, and is given to another.
+constexpr int kStragglerFactor = 8;
+constexpr Duration kMinStragglerTimeout = 20s;
 
 }  // namespace
 
 BuildDispatcher::BuildDispatcher(Tiers& tiers, Handler on_finished)
     : tiers_(tiers), on_finished_(std::move(on_finished)), timer_(tiers.runtime, 500ms, [this] {
         cancel_builds_of_absent_mergers();
+        cancel_stragglers();
         probe_slow_builders();
       }) {}
 
@@ -38,7 +42,8 @@ const NodeRecord* BuildDispatcher::find_least_loaded_builder() const {
 
 BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<PendingRange> pending_ranges) {
   const BuildId id{++last_build_.value};
-  const Build& build = builds_[id] = {builder.disk, {std::move(pending_ranges)}, tiers_.get_monotonic_time()};
+  const Build& build =
+      builds_[id] = {builder.disk, {std::move(pending_ranges)}, tiers_.get_monotonic_time(), straggler_timeout_};
   if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.build_delegated");
   tiers_.get_rpc_client().call(builder.address, build.request, kBuildTimeout,
                                [this, id](const Result<BuildSegmentsReply>& reply) { finish_build(id, reply); });
@@ -61,6 +66,11 @@ void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>&
   BuildSegmentsReply result;
   if (reply) {
     result = *reply;
+    const auto is_large = [](const PendingRangeOutcome& outcome) {
+      return outcome.extent && outcome.extent->bytes.size_bytes >= kTargetBuildBytes / 8;
+    };
+    if (std::ranges::any_of(result.outcomes, is_large))
+      update_straggler_timeout(tiers_.get_monotonic_time() - node.mapped().start_time);
     // The builder may be cut off from the keepers. This merger's own builds continue, in case the keepers are at fault.
     const auto is_unavailable = [](const PendingRangeOutcome& outcome) {
       return outcome.error && outcome.error->code == ErrorCode::kUnavailable;
@@ -83,6 +93,21 @@ void BuildDispatcher::cancel_builds_of_absent_mergers() {
     if (!tiers_.directory.is_live(build.builder)) ids.push_back(id);
   }
   for (const BuildId id : ids) finish_build(id, Error{ErrorCode::kUnavailable, "the builder is not live"});
+}
+
+void BuildDispatcher::update_straggler_timeout(Duration build_duration) {
+  straggler_timeout_ = std::max(kMinStragglerTimeout, kStragglerFactor * build_duration);
+  for (auto& [id, build] : builds_) build.straggler_timeout = std::min(build.straggler_timeout, straggler_timeout_);
+}
+
+void BuildDispatcher::cancel_stragglers() {
+  std::vector<BuildId> ids;
+  for (const auto& [id, build] : builds_) {
+    if (tiers_.get_monotonic_time() - build.start_time > build.straggler_timeout) ids.push_back(id);
+  }
+  // All links may have become slow, so the next attempts are limited only if another build is fast.
+  if (!ids.empty()) straggler_timeout_ = Duration::max();
+  for (const BuildId id : ids) finish_build(id, Error{ErrorCode::kUnavailable, "other builds are much faster"});
 }
 
 // Unanswered probes close the connection, which fails its builds.

@@ -30,6 +30,7 @@ class BuildDispatcher {
     DiskId builder;
     BuildSegmentsRequest request;
     MonotonicTime start_time;
+    Duration straggler_timeout;
   };
 
   size_t count_builds(const NodeRecord& builder) const;
@@ -37,11 +38,14 @@ class BuildDispatcher {
   void finish_build(BuildId id, const Result<BuildSegmentsReply>& reply);
   void cancel_builds_of_absent_mergers();
   void probe_slow_builders();
+  void update_straggler_timeout(Duration build_duration);
+  void cancel_stragglers();
 
   Tiers& tiers_;
   Handler on_finished_;
   std::map<BuildId, Build> builds_;
   BuildId last_build_;
+  Duration straggler_timeout_ = Duration::max();  // For new builds.
   PeriodicTimer timer_;
 };
 
