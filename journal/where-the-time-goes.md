@@ -125,6 +125,40 @@ The second run had the quietest hosts, and its keepers' figures lack the 27 of t
   latency rose by about 0.5 s each second and then fell at once, which the [writer's window](slow-machines.md#starved-clients) explains. Between 9 and 16 of the 119 load hosts lost over 0.8 cores. Their median p99 was three times that of the others, so they weigh heavily on a whole run's p99.
 - **The hot story's p99 is again that of one reader,** whose host lost 0.5-1.0 cores: 3.4, 10.7 and 1.7 s in the first, second and fourth run, and 31 s after the zone's loss. In the third run it was 242 ms.
 
+## The release's runs
+
+Question 5 had four runs and two of the skeleton on 256 other machines, in this order. The code is 9aed62cb, which lacks only the later fixes of merges on slow links and of the mergers' caches.
+etcd had an election timeout of 150 ms. No run had a violation. Times are time-to-final in ms, as p50; p99.
+
+| Run | Stolen cores per keeper | 300,000/s | The campaign's 50 s | Its last 30 s | Those without the hot story | Longest freeze | Epochs without a fault | Failed appends |
+|---|---|---|---|---|---|---|---|---|
+| 0.5.0 | 0.26 | 31; 143 | 81; 283 | 79; 197 | 44; 190 | 1,529 | 0 | 0 |
+| 0.4.0, without zones | 0.30 | 32; 131 | 94; 520 | 93; 426 | 54; 274 | 2,628 | 7 | 395 |
+| 0.5.0 | 0.20 | 32; 108 | 80; 496 | 78; 590 | 43; 162 | 888 | 0 | 0 |
+| The skeleton, twice | 0.20, 0.22 | | | 30; 151 and 30; 209 | 28; 114 and 27; 76 | | | |
+
+| Fault | p50; p99 | Without the hot story | Longest time-to-final | Longest freeze | Failed appends |
+|---|---|---|---|---|---|
+| First run: a leader of the hot story pauses for 30 s of 40 | 93; 868 | 43; 201 | 4,237 | 513 | 0 |
+| Then, in 40 s: three keepers, three mergers and three coordinators are upgraded to the stand-in for the next release, 4 s apart | 93; 410 | 43; 193 | 1,845 | 409 | 0 |
+| Third run: a zone loses power, 5 s into a phase of 35 | 127; 1,671 | 76; 696 | 7,442 | 669 | 0 |
+
+**The rate.** A fourth run raised it from 300,000 to 2.4 million events/s over 42 s, and held that for 15 s. No append failed, and no epoch changed. A second's p99 first exceeded 250 ms in the rise at 1.43 million, and in three of the next
+18 seconds. It stayed above that from 2.37 million on, and was 1,556 ms in the last 10 s, with a p50 of 88. The median keeper's machine used 1.26 cores by then, near its limit.
+
+| Goal | Result | Cause of the distance |
+|---|---|---|
+| p99 within 1.25 times the skeleton's, so 189-261 ms | **Missed.** The campaign had 283 and 496. Its last 30 s met the goal in one run of two | The rise had 512-754 ms, while the hot story was being split. The slowest tenth of the leaders took 228-284 ms for an append at p99, and in the third run they were busy rather than starved. That run's steady p99 was the hot story's, 803 ms, which was not traced |
+| Longest freeze without a fault: 150 ms | **Missed:** 888 and 1,529 | Both fell into the rise, on new stories. Single machines stall for several hundred ms, and even the first 15 s had 266-425 |
+| With one machine failing: 300 ms | **Missed:** 513 and 409 | No longer than the freezes without a fault |
+| With a zone failing: 1 s | Met: 669. **But events took up to 7.4 s,** against the promised second | The failovers and the second wave of epochs left backlogs on 54 keepers near their limit. The other stories' p99 was below 400 ms after 8 s, and the hot story's after 14 s |
+| 2.4 million events/s without a failed append | Met, for 15 s | |
+
+- **The regression is gone on these machines:** outside the hot story, p99 is 31-41% below 0.4.0's, and no keeper was deposed. But 0.4.0 had one run, on somewhat noisier hosts. It is not twice as fast.
+- **While the keeper was paused, the hot story's median doubled,** from 102 to 238 ms. That was not traced.
+- **`status --wait=2s` got no reply in four of five samples** during the upgrade, among them the one before the first restart. That was not traced either.
+- The upgrade covered nine of 113 nodes, and was not finalized.
+
 ## False failovers on 12 keepers
 
 15% of the full load, on 42 two-core machines. A mistake in the commands stopped the servers before the readers had finished, so only the first run is verified, and a second run of df9060f8 did not start.

@@ -15,6 +15,8 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [first-appends-time-out](first-appends-time-out.md): Appends time out when 80,000 writers create their stories at once
 - [resumed-follow-unnecessary-expiry](resumed-follow-unnecessary-expiry.md): A resumed follow is `EXPIRED` although it has missed no event
 - [outdated-mirrors-list-all-keys](outdated-mirrors-list-all-keys.md): Each coordinator with an outdated mirror lists all of etcd
+- [status-is-slow-at-full-size](status-is-slow-at-full-size.md): `status` takes over 2 s at full size
+- [very-slow-links-repeat-builds](very-slow-links-repeat-builds.md): Mergers repeat builds on very slow links
 - [full-disk-delays-erasure](full-disk-delays-erasure.md): Open events delay the erasure of a deleted story on a nearly full disk
 
 ## Expiry and id reuse
