@@ -178,6 +178,7 @@ Someone other than its author read each of the first three changes.
 | `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
 | `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
 | `struct_samples.txt` has the new names of five fields and one struct | Reviewed. The field numbers and the encoded samples are the same, and no format stores names |
+| The OTLP fuzzer's seeds have their unpaired surrogate in an ordinary attribute, and a pair in `log.record.uid` | Seeds must be valid, and such a uid is now rejected. The fuzzer's checks are the same. Not reviewed |
 
 **The simulation runner's CPU limit with AddressSanitizer** is 1,200 s instead of 120. Seed 8 passes after 21 s without a sanitizer, with a flat profile, and exceeded the limit with one.
 The limit of other builds, the seeds and the checks are unchanged. Why that seed needs ten times the work of its neighbors was not traced. Reviewed: the limit only detects a hang, and the release build keeps it.

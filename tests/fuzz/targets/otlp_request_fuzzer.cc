@@ -17,7 +17,8 @@ std::string generate_seed(ValueGenerator& generator) {
     text += generator.draw_choice(
         {R"(,{"timeUnixNano":"1800000000000000001","severityNumber":9,"traceId":"0aF1","eventName":"e"})",
          R"(,{"body":{"kvlistValue":{"values":[{"key":"\u00e9","value":{"doubleValue":"NaN"}}]}},"x":[{}]})",
-         R"(,{"attributes":[{"key":"log.record.uid","value":{"stringValue":"a\ud83d"}}],"spanId":null})",
+         R"(,{"attributes":[{"key":"log.record.uid","value":{"stringValue":"a\ud83d\ude00"}}],"spanId":null})",
+         R"(,{"attributes":[{"key":"label","value":{"stringValue":"a\ud83d"}}]})",
          R"(,{"body":{"arrayValue":{"values":[{"boolValue":true},{"bytesValue":"/wA="},{"doubleValue":1e9}]}}})"});
   } while (generator.draw_bool());
   text += "]}]}]}";
