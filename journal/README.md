@@ -67,6 +67,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [tick](tick.md): One batching interval for writers, entries and pages
 - [tick-by-utilization](tick-by-utilization.md): Spending spare CPU time on latency, and what limits each headline load
 - [steady-path-limits](steady-path-limits.md): Which waits form the tail of each headline load, and what stands in the way
+- [speed-goals](speed-goals.md): Each speed goal of 0.5.0, its distance to the limit, and the last attempts
 - [bulk-path](bulk-path.md): Logging compressed batches unchanged
 - [small-request-compression](small-request-compression.md): Dictionaries for small requests
 - [keeper-speed](keeper-speed.md): The first profile of the keeper

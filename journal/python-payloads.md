@@ -26,5 +26,8 @@ whole append showed no gain above the noise. It was not measured on an idle mach
 | Scalars are encoded inline, without the stack frame of the containers' code | Thousand dicts a second on an idle machine, two runs | 174, 164 | 180, 193 |
 | A string is checked and copied in one pass of 8-byte words, and a dict skips two `isinstance` calls | µs to encode on a busy machine, the best of 400 rounds, four runs | 2.65-2.78 | 2.30-2.41 |
 
+With both, two runs on an idle machine gave 189,000 and 192,000. **The first change's `[[gnu::flatten]]` was then removed:** with it, the packages' g++ 12.4 compiled the file for over six minutes.
+Without it, the one undisturbed run gave 206,000, so the attribute's gain was probably noise.
+
 Of the calling thread's time, the 21 floats now take about a fifth, walking the dicts and lists a quarter, and `malloc` and `free` a tenth. Walking a dict without first copying its
 items would be faster, but a converter or another thread may change it meanwhile.
