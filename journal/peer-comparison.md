@@ -41,7 +41,7 @@ storylog has. A thread's share is the time in which it ran or waited for a core.
 | Valkey, 16 primaries, the same | 928 | 49 | 0.40; 0.60 |
 | NATS 2.9, 16 streams, without fsync | 1,907 | 745 | 0.47; 1.00 |
 
-The published comparison uses the bold rows. **It is less favorable than the earlier ones:** Valkey's p99 at 50,000/s is 10 ms and not 12-35, and at 300,000/s it is below storylog's.
+The published comparison uses the bold rows, and reads from the replicas at 100,000/s too, which lowers the p99 to 14 ms and the efficiency to 21,000. **It is less favorable than the earlier ones:** Valkey's p99 at 50,000/s is 10 ms and not 12-35, and at 300,000/s it is below storylog's.
 
 - Five primaries with three I/O threads each took 17 cores at 150,000/s, and the driver then stopped at an error reply. That was not pursued.
 - One thread of NATS's driver was saturated, probably the busiest story's reader, so its delivery latency may be the driver's. Its rate is a lower bound.

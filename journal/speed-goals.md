@@ -12,7 +12,7 @@ In the steady runs, the host withheld at most 13 CPU-seconds in a minute. In the
 |---|---|---|---|
 | 50,000/s: half of Valkey's p99, 5 ms | 18, 7.7, 7.6 | About 4 ms, calculated: a slot of 2.5 ms, and two syncs with a p99 of 0.9 | Three keepers and two mergers share the disk, and shorter slots [were slower](tick-by-utilization.md#each-change-by-itself). The run with 18 ms was not traced. Its p50 was the usual one |
 | 150,000/s: 20 ms | 20, 20, 23 | About 9 ms: a slot of 5 ms and a commit of 3.5-4 | The busiest story is split, and waits for both twice |
-| 300,000/s: 35 ms | 68, 76, 60; Valkey 44-49 | About 35 ms at the longest tick, which is 20 ms and a slot of 10 | The busiest story's keeper is over 90% busy. It also serves readers, mergers and two other partitions, while Valkey's followers read from a replica. Servers and clients take 78 µs an event, against Valkey's 71 |
+| 300,000/s: 35 ms | 68, 76, 60; Valkey 44-49 | About 35 ms at the longest tick, which is 20 ms and a slot of 10 | The busiest story's keeper is over 90% busy. It also serves readers, mergers and two other partitions, while Valkey's followers read from a replica. Servers and clients take about 83 µs an event, against Valkey's 71 |
 | Hot story: 50 ms | 68, 61, 60 | Its unfiltered followers have 34-65 ms in the seconds after the first | The first second, with the split, has 75-113. Filtered followers add up to 20 ms of pacing |
 | Twice Valkey's efficiency at 100,000/s | 1.2 times; 1.4-1.5 with the longest tick | 10.5 µs an event, against 39 and 22 | Without a tick, each event has its own request and reply. The profile is flat |
 | Twice Valkey's rate with batching writers | 0.83-0.94 times | 18 µs an event in servers and clients allow 1.8 million a second on 32 cores, which is still below the goal | The one disk. On tmpfs, one run had 1,207,000 against 888,000. Mergers take two fifths of the servers' time, for work that Valkey does not do |
@@ -49,7 +49,7 @@ After its fix, saturated runs had 18, 18 and 19 CPU-seconds against 18, 17 and 2
 
 ## A campaign's first append
 
-Four runs traced each first append. These are its steps in ms, as means of the two runs that traced the coordinator:
+Four runs traced each first append. These are its steps in ms, as the means of single seconds in two of them:
 
 | | First transaction, with the mirrors | Registry | Shard | Second transaction | Append |
 |---|---|---|---|---|---|
