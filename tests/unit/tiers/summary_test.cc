@@ -520,6 +520,31 @@ TEST_F(CachedLossTest, MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsC
   EXPECT_TRUE(is_data_loss(confirmation_));
 }
 
+// See journal/bugs/stale-ids-after-accepted-loss.md.
+TEST_F(CachedLossTest, KnownIssueIdHolderThatMissedAnAcceptedLossFreesTheLostIds) {
+  const auto lost_event = std::ranges::find_if(events_, [&](const OracleEvent& event) {
+    return event.timestamp >= lost_.start && event.timestamp < lost_.end;
+  });
+  ASSERT_NE(lost_event, events_.end());
+  StoryWriter writer(*session_, kStoryPath, {});
+  const auto append_lost_id = [&] {
+    std::optional<AppendResult> result;
+    writer.append_event({.payload = "other content", .operation_id = lost_event->operation_id},
+                        [&](const AppendResult& appended) { result = appended; });
+    EXPECT_TRUE(simulator_.run_until([&] { return result.has_value(); }));
+    return result.value();
+  };
+  SimulatedProcess& id_holder = *cluster_->get_host(layout_.mergers.front().name).process;
+  id_holder.pause();
+  delete_pack_and_accept_loss();
+  id_holder.resume();
+  const AppendResult first_result = append_lost_id();
+  const bool is_id_taken = !first_result && first_result.error().code == ErrorCode::kOperationIdConflict;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_id_taken), "is_id_taken");
+  simulator_.run_for(10s);
+  EXPECT_TRUE(append_lost_id());
+}
+
 TEST_F(SummaryTest, IsRepeatedWhileNoMergerReachesTheMetadataStoreOrACoordinator) {
   create_stories();
   archive_rounds(5, 50);
