@@ -81,7 +81,7 @@ struct Merger::Components {
   IdEvictor id_evictor{tiers, id_index, id_archive};
   IdObjectCollector id_object_collector{tiers};
   IdIndexer id_indexer{tiers, id_sections, id_index, id_archive};
-  IdService id_service{tiers, id_index, id_indexer, id_archive, id_evictor, scans};
+  IdService id_service{tiers, id_index, id_indexer, id_archive, id_evictor, scans, losses};
   IdMaintainer id_maintainer{tiers, id_index, id_indexer};
   OldIdFileCollector old_id_files{tiers};
   LostSegmentService lost_segments{tiers, id_sections, losses};

@@ -32,12 +32,14 @@ std::vector<IdFilePointer> list_evicted_files(const IdSliceState& state, const I
 }  // namespace
 
 IdService::IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, IdArchive& archive, IdEvictor& evictor,
-                     ScanPool& scans)
+                     ScanPool& scans, LossMonitor& losses)
     : tiers_(tiers),
       index_(index),
       indexer_(indexer),
       archive_(archive),
       evictor_(evictor),
+      losses_(losses),
+      record_validator_(tiers),
       scanner_(tiers, scans),
       search_pool_(tiers.runtime.create_worker_pool("id-search", kSearchThreadCount)),
       filter_pool_(tiers.runtime.create_worker_pool("id-filter", 1)) {
@@ -58,7 +60,13 @@ void IdService::find_ids(FindIdsRequest request, const Responder<FindIdsReply>& 
   run_lookups(std::move(request.searches), {}, [this, responder](std::vector<Lookup> lookups) {
     --pending_find_count_;
     FindIdsReply reply;
-    for (Lookup& lookup : lookups) reply.results.push_back(std::move(lookup.result));
+    for (Lookup& lookup : lookups) {
+      if (!lookup.result.records.empty() && !is_lookup_confirmed(lookup)) {
+        lookup.result.status = IdSearchStatus::kNeedsRead;
+        lookup.result.records.clear();
+      }
+      reply.results.push_back(std::move(lookup.result));
+    }
     responder.send_reply(reply);
   });
 }
@@ -73,10 +81,32 @@ void IdService::read_ids(const ReadIdsRequest& request, const Responder<IdSearch
     responder.send_result(result);
   };
   const MonotonicTime deadline = tiers_.get_monotonic_time() + kIdRequestTimeout;
-  attempt_read(request.search, Freshness::kCached, deadline, [=, this](const Result<IdSearchResult>& result) {
+  read_confirmed_ids(request.search, deadline, [=, this](const Result<IdSearchResult>& result) {
     if (result || tiers_.get_monotonic_time() >= deadline) return send_result(result);
     // An id file was damaged, or a segment may have expired since the catalog record was cached.
     attempt_read(request.search, Freshness::kCurrent, deadline, send_result);
+  });
+}
+
+bool IdService::is_lookup_confirmed(const Lookup& lookup) {
+  const StoryId story = lookup.search.slice.story;
+  const CatalogRecordPointer record = tiers_.catalog.find_cached_record(story);
+  return losses_.is_record_confirmed(story) && (!record || record->abandonment_count <= lookup.state.abandonment_count);
+}
+
+void IdService::read_confirmed_ids(const IdSearch& search, MonotonicTime deadline,
+                                   const Callback<IdSearchResult>& callback) {
+  const StoryId story = search.slice.story;
+  if (losses_.is_record_confirmed(story)) return attempt_read(search, Freshness::kCached, deadline, callback);
+  attempt_read(search, Freshness::kCached, deadline, [=, this](const Result<IdSearchResult>& result) {
+    if (!result || result->records.empty()) return callback(result);
+    // Retries must be answered without etcd and the coordinators too, so a failed validation only delays them.
+    const auto repeat_read = [=, this](bool /*is_record_recent*/) {
+      attempt_read(search, Freshness::kCached, deadline, callback);
+    };
+    losses_.confirm_record(story, [=, this](bool is_confirmed) {
+      is_confirmed ? repeat_read(true) : record_validator_.validate_record(story, repeat_read);
+    });
   });
 }
 

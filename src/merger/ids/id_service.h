@@ -5,13 +5,16 @@
 #include "merger/ids/event_id_scanner.h"
 #include "merger/ids/id_evictor.h"
 #include "merger/ids/id_indexer.h"
+#include "merger/read/loss_monitor.h"
+#include "merger/read/record_validator.h"
 
 namespace storylog {
 
 // Serves the keepers' requests of schema/id_messages.h.
 class IdService {
  public:
-  IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, IdArchive& archive, IdEvictor& evictor, ScanPool& scans);
+  IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, IdArchive& archive, IdEvictor& evictor, ScanPool& scans,
+            LossMonitor& losses);
 
  private:
   // One IdSearch on one state of the index.
@@ -24,6 +27,10 @@ class IdService {
 
   void find_ids(FindIdsRequest request, const Responder<FindIdsReply>& responder);
   void read_ids(const ReadIdsRequest& request, const Responder<IdSearchResult>& responder);
+  // Returns whether `lookup` has used a state that reflects every accepted loss.
+  bool is_lookup_confirmed(const Lookup& lookup);
+  // Repeats a read that has found events with an unconfirmed record, because they may have been given up since.
+  void read_confirmed_ids(const IdSearch& search, MonotonicTime deadline, const Callback<IdSearchResult>& callback);
   void attempt_read(const IdSearch& search, Freshness freshness, MonotonicTime deadline,
                     const Callback<IdSearchResult>& callback);
   void finish_read(StoryId story, IdSearchResult result, const Callback<IdSearchResult>& callback);
@@ -44,6 +51,8 @@ class IdService {
   IdIndexer& indexer_;
   IdArchive& archive_;
   IdEvictor& evictor_;
+  LossMonitor& losses_;
+  RecordValidator record_validator_;
   EventIdScanner scanner_;
   size_t pending_find_count_ = 0;
   size_t pending_read_count_ = 0;

@@ -521,10 +521,9 @@ TEST_F(CachedLossTest, MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsC
 }
 
 // See journal/bugs/stale-ids-after-accepted-loss.md.
-TEST_F(CachedLossTest, KnownIssueIdHolderThatMissedAnAcceptedLossFreesTheLostIds) {
-  const auto lost_event = std::ranges::find_if(events_, [&](const OracleEvent& event) {
-    return event.timestamp >= lost_.start && event.timestamp < lost_.end;
-  });
+TEST_F(CachedLossTest, IdHolderThatMissedAnAcceptedLossFreesTheLostIds) {
+  const auto lost_event = std::ranges::find_if(
+      events_, [&](const OracleEvent& event) { return event.timestamp >= lost_.start && event.timestamp < lost_.end; });
   ASSERT_NE(lost_event, events_.end());
   StoryWriter writer(*session_, kStoryPath, {});
   const auto append_lost_id = [&] {
@@ -538,9 +537,7 @@ TEST_F(CachedLossTest, KnownIssueIdHolderThatMissedAnAcceptedLossFreesTheLostIds
   id_holder.pause();
   delete_pack_and_accept_loss();
   id_holder.resume();
-  const AppendResult first_result = append_lost_id();
-  const bool is_id_taken = !first_result && first_result.error().code == ErrorCode::kOperationIdConflict;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_id_taken), "is_id_taken");
+  EXPECT_TRUE(append_lost_id());
   simulator_.run_for(10s);
   EXPECT_TRUE(append_lost_id());
 }
