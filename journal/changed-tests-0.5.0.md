@@ -178,7 +178,7 @@ Someone other than its author read each of the first three changes.
 | `DoesNotTakeANewerHeaderForADamagedOne` expects `INCOMPATIBLE_VERSION` instead of `INVALID_ARGUMENT` | Reviewed. It still requires one exact code, the one that the manual now gives for a newer spool |
 | `LostSuccessor` repeats its setup until the placement spares a keeper of the first shard | Reviewed. That precondition failed in 7 of 60 seeds, before any fault. The faults and assertions are the same, and they run once |
 | `struct_samples.txt` has the new names of five fields and one struct | Reviewed. The field numbers and the encoded samples are the same, and no format stores names |
-| The OTLP fuzzer's seeds have their unpaired surrogate in an ordinary attribute, and a pair in `log.record.uid` | Seeds must be valid, and such a uid is now rejected. The fuzzer's checks are the same. Not reviewed |
+| The OTLP fuzzer's seeds have their unpaired surrogate in an ordinary attribute, and a pair in `log.record.uid` | Seeds must be valid, and such a uid is now rejected. Reviewed. The fuzzer's checks are the same, its seeds still have an unpaired surrogate, and `test_otlp.py` has such a uid |
 
 **The simulation runner's CPU limit with AddressSanitizer** is 1,200 s instead of 120. Seed 8 passes after 21 s without a sanitizer, with a flat profile, and exceeded the limit with one.
 The limit of other builds, the seeds and the checks are unchanged. Why that seed needs ten times the work of its neighbors was not traced. Reviewed: the limit only detects a hang, and the release build keeps it.
@@ -206,15 +206,16 @@ ended claim from a paused one. The assertions and the time of the load are uncha
 **`AlternatingStoriesWithLongWindowsCauseOneSnapshotAMinute`** expects three snapshots in 150 s instead of six, with the default snapshot interval, because [compaction](log-compaction.md) replaced the snapshots before late events.
 Five expected failures in `LongWindowTest`, `SmallIndexTest`, `ExcludedForShareTest` and `StoryCountQuotaTest` are ordinary tests. The one for the index has 20 chronicles instead of 12, and the one for the quota requires the exact count. Reviewed: all are as strict or stricter.
 
-**`MergerThatMissedAnAcceptedLossServesNoCachedBlocks`** moved to `CachedLossTest`, which has two coordinators. Its expected failure is an ordinary assertion, which is also made directly after the command.
+**`MergerThatMissedAnAcceptedLossServesNoCachedBlocks`** moved to `CachedLossTest`, which has two coordinators. Its expected failure is an ordinary assertion, which is also made directly after the command. Reviewed: stricter.
 
 **`ZoneLossTest`** stalls etcd for 600 ms instead of 500, which covers an election after a cut in one direction. Reviewed: stricter, with the same limits. Local clusters' etcd has an election timeout of 150 ms instead of 250, as the manual now does.
 
 **Three tests depended on the simulator's random numbers**, which the mergers' poll of etcd shifted. `AFormerHolderAnswersUntilTheNewOnesAreComplete` assumed that 60 new mergers displace both holders, which depends on the story's id.
 It now adds mergers until they do. `ClaimSurvivesASplitAndFailoversBeforeALossIsAccepted` waited 20 s after the acceptance without renewing a lease of 15 s, which by reading starts with a merger's request for the claim floor.
 It now waits 14 s. `ShardThatCannotReachTheOwnerUsesItsFollowers` assumed that one of 60 random writers selects the shard, and now adds one that does. No assertion changed.
+Reviewed: the first and the third establish what they assumed. The second was wrong, since it required a lease to outlast 20 s in which it could be renewed. [Measurements](release-check-0.5.0.md#the-shortened-wait-of-a-claim-test) show that the shorter wait hides no early expiry.
 
 **Renames only.** In `pack_archive_test.cc`, `lost_manifest_segment_test.cc`, `story_lifecycle_test.cc`, `test_story_commands.py`, `test_rolling_upgrade.py` and `bugs.toml`, two test names, some
 identifiers, an owner and a payload got technical terms. Reviewed: no assertion changed.
 
-**Shared set-up only.** `CompactionContinuesAfterARestartWithANearlyFullDisk` calls a fixture method with its former lines, and `ExpiredResumptionTest::suspend_retention` has an optional cutoff. No assertion changed.
+**Shared set-up only.** `CompactionContinuesAfterARestartWithANearlyFullDisk` calls a fixture method with its former lines, and `ExpiredResumptionTest::suspend_retention` has an optional cutoff. Reviewed: no assertion changed.

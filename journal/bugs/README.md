@@ -7,6 +7,7 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
 - [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A merger that is cut off during `accept-loss` returns the given-up events that the archive still has
+- [stale-ids-after-accepted-loss](stale-ids-after-accepted-loss.md): A merger that was paused during `accept-loss` reports the given-up ids as stored
 - [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers freezes most partitions again
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events

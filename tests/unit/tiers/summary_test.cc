@@ -522,9 +522,8 @@ TEST_F(CachedLossTest, MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsC
 
 // See journal/bugs/stale-ids-after-accepted-loss.md.
 TEST_F(CachedLossTest, KnownIssueIdHolderThatMissedAnAcceptedLossFreesTheLostIds) {
-  const auto lost_event = std::ranges::find_if(events_, [&](const OracleEvent& event) {
-    return event.timestamp >= lost_.start && event.timestamp < lost_.end;
-  });
+  const auto lost_event = std::ranges::find_if(
+      events_, [&](const OracleEvent& event) { return event.timestamp >= lost_.start && event.timestamp < lost_.end; });
   ASSERT_NE(lost_event, events_.end());
   StoryWriter writer(*session_, kStoryPath, {});
   const auto append_lost_id = [&] {
