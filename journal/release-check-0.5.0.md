@@ -63,7 +63,7 @@ A merger's request for the claim floor starts the lease clock, as `docs/internal
 
 ## Not checked
 
-- MinIO with packs above 1 KiB, which none of its three seeds drew.
+- MinIO with packs above 1 KiB, which none of its three seeds drew. Seed 12009, which draws 32 MiB, was stopped after about 90 s to free the cores, and has no result.
 - The brief's scale and rates, the README's latencies, and the durations in "What a fault costs". The rounds require only a recovery within 120 s.
 - Expiry's limit of 2 s, and `EXPIRED` for a retry with a dropped id. Only one story, of claims, expires within a round.
 - Damage beyond the fault model, other than the lost packs above; `storylog backup` and restores; claim pools; the web page, OTLP and MCP. Each has only its own tests.
