@@ -233,6 +233,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [resumed-follow-fails-before-loss](resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [selection-across-a-loss](selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
+- [stale-ids-after-accepted-loss](stale-ids-after-accepted-loss.md): A merger that was paused during `accept-loss` reported the given-up ids as stored
 - [status-forgets-lost-object](status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
 
 ## The stories of a read, and deletions
