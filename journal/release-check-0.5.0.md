@@ -1,8 +1,9 @@
 # The check of the promises after the last fixes of 0.5.0
 
-A tester who did not write the code ran it. Every round and experiment used the programs of 2766bd3a, on 32 shared cores with a load average of 77 to 350. No round was repeated.
+Testers who did not write the code ran it. The rounds and experiments used the programs of 2766bd3a, on 32 shared cores with a load average of 77 to 350, except for those [after the last fix](#after-the-last-fix). No round with a result was repeated.
 
-**Three rounds with a directory passed. All three with MinIO timed out, so no record with MinIO was checked at this commit.** An experiment beyond the fault model found one wrong answer, which was fixed afterwards.
+**All four rounds with a directory passed, one of them after the last fix. All four with MinIO failed before their check, so no record with MinIO was checked at either commit.** Three timed out, and one lost a stalled HTTP connection.
+An experiment beyond the fault model found one wrong answer. After its fix, six runs of that experiment were correct.
 
 ## Promises and their checks
 
@@ -61,9 +62,36 @@ A timeout kills the recorders, so the histories of these rounds were **not check
 So that lease ended only after its full length, in which it could have been renewed. The old test was wrong, and the new one hides no early expiry.
 A merger's request for the claim floor starts the lease clock, as `docs/internals/claims.md` now says. That was immediately after the load in one of eight schedules, and over 20 s later in the others.
 
+## After the last fix
+
+These used the programs of 197bdd69, which has the [fix for given-up ids](bugs/stale-ids-after-accepted-loss.md). Both rounds and up to four other clusters ran concurrently on 8 shared cores, and the machine's load average was 49 to 144.
+
+| Seed | Options | Archive | Merge interval, permanent pack | Result |
+|---|---|---|---|---|
+| 13001 | `--secure --upgrade` | Directory | 200 ms, 1 KiB | Passed: 1,055,940 events stored, 6,386,576 read |
+| 12009 | `--secure --upgrade` | MinIO | 50 ms, 32 MiB | **Failed** in its first fault, `overload_http_port`: a stalled HTTP replay ended with `IncompleteRead` when it was resumed. Its history was not checked |
+
+**The probable cause of that failure is `http.idle_timeout`**, the documented 60 s. The fault stalls its replays until the load has progressed twice, without a limit below 60 s, and it lasted about 90 s on the saturated cores.
+Without load, a stall of 70 s gave the same error after a similar byte count (3.97 MB against 3.87), and one of 40 s beside 5,000 idle connections passed. The round's own stall was not timed, and why it progressed so slowly was not traced.
+The truncated reply was not reported as complete. The campaign is unchanged, so it can fail like this again.
+
+| Experiment on real processes | Result |
+|---|---|
+| One of three mergers is paused during `accept-loss`, and eight given-up events are retried in the first seconds after it resumes | All 48 retries of six runs were stored as new events. Before the fix, 5 of 10 runs failed |
+| Retries of archived events while etcd is paused | All 5,000 of a batch were duplicates with their original timestamps. All 500 single retries were duplicates, within 0.2 s |
+| The same while the coordinator is paused too | All 1,000 single retries were duplicates, within 1.1 s. New ids took at most 0.04 s in both outages, and the final replay had the expected event count |
+
+A first run of the last two stopped at a mistake of the script, which used one id twice and correctly got a duplicate.
+
+**By reading**, the fix never turns a found id into an absent one: the keeper treats `kNeedsRead` as no answer, and the repeated search frees an id only if the record marks its event as lost.
+It has one new dependency. Without etcd, every retry of a merged event takes `ReadIdsRequest`, which needs the story's cached catalog record. If the mergers have evicted it from their caches of a million extents,
+the retry fails until etcd returns, although the id index alone answered it before. That is no wrong answer, and it was not reproduced.
+
+**`IdHolderThatMissedAnAcceptedLossFreesTheLostIds`** is stricter than its expected failure: the first append must succeed, and not merely avoid a conflict. It appends other content, so only the experiment above covers a retry with the same content.
+
 ## Not checked
 
-- MinIO with packs above 1 KiB, which none of its three seeds drew. Seed 12009, which draws 32 MiB, was stopped after about 90 s to free the cores, and has no result.
+- Any record with MinIO. Only seed 12009 drew packs above 1 KiB. At 2766bd3a it was stopped after about 90 s to free the cores, and it failed after the last fix.
 - The brief's scale and rates, the README's latencies, and the durations in "What a fault costs". The rounds require only a recovery within 120 s.
 - Expiry's limit of 2 s, and `EXPIRED` for a retry with a dropped id. Only one story, of claims, expires within a round.
 - Damage beyond the fault model, other than the lost packs above; `storylog backup` and restores; claim pools; the web page, OTLP and MCP. Each has only its own tests.
