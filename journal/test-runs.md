@@ -268,3 +268,16 @@ Four failed. At least one more was still running when the run was stopped, and w
 | 300450227 | etcd was emptied three times within a second. A delayed write of the cluster id probably restored an earlier recovery, which the nodes then refused | Fixed: `DelayedWriteOfTheClusterIdDoesNotReplaceAnotherRecovery` |
 | 301240083 | Two follows of 137 stories fill a merger's `ScanPlanner` with 1,024 plans. A plan then outlasts the client's attempt, and the retries sustain the overload | [Fixed](bugs/plan-overload.md) in 0.4.0 |
 | 300200052 | CPU time limit. A story is resharded hundreds of times, and simulated time advances | [Not a hang](bugs/simulation-cpu-limit.md) |
+
+## 8,400 simulation seeds before the release of 0.5.0
+
+They ran in batches of 400 on the newest commit, from c0c961ad on, and 800 of them on the release's code. A seed takes about 3 CPU-seconds, so the planned 100,000 did not fit one machine. `make soak` did not run.
+Three failed.
+
+| Seed | Cause | State |
+|---|---|---|
+| 6001519 on 1bce5ed6 | The checker did not accept `CHRONICLE/` in `skipped_stories` for a retired story | The checker was corrected |
+| 6002980 on 1f035fac | CPU time limit. After each page, a merger summed the queued reads of all idle scans | Fixed, but the seed still needs 95-114 of its 120 s |
+| 6100019 on 197bdd69 | One call won two generations. Its first attempt won a lease of 1 ms, a failover lost the reply, another call took over, and the retry won the third generation, which the call returned | **Still fails.** Each generation had one winner, after the previous lease's end, so the promise holds. `LeaseChecker` assumes that a call wins only the generation that it returns. That analysis is not reviewed |
+
+The demo, and installations of the Python 3.12 package and the C++ client from a git URL, passed on 9d7725d9.
