@@ -10,3 +10,5 @@ two runs at 50,000 events/s took at most 228 ms. The protocol itself needs littl
 on all keepers at once, of which a change of epoch needs several in sequence, and the saturated loop of the keeper that has taken over.
 
 **Test.** `ZoneTest.KnownIssueGracefulStopDelaysNoEventBy300MsWhileAllDisksAreSlow` has the first. The simulator counts no CPU time, so only the benchmark shows the second.
+
+**The release's code,** 197bdd69, missed the target in two of four further runs at 50,000 events/s, in 2 of their 36 restarts: 332, 273, 172 and 441 ms. Only the first lost much CPU time to its host. Neither miss was traced.
