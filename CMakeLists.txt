@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(storylog VERSION 0.5.0 LANGUAGES CXX)
+project(storylog VERSION 0.6.0 LANGUAGES CXX)
 
 option(STORYLOG_BUILD_TESTS "Build the C++ tests" ${PROJECT_IS_TOP_LEVEL})
 

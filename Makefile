@@ -8,6 +8,8 @@ SANITIZER_PACKAGES := clang libclang-rt-dev lld llvm
 PEER_TOOLS_DIRECTORY := $(CURDIR)/build/peer-tools
 # `make package` builds a wheel for each of these.
 PACKAGE_INTERPRETERS := $(patsubst %,build/interpreters/3.%/bin/python,10 11 12 13 14)
+# The release from which tests upgrade a running cluster. A source archive lacks the commit.
+PREVIOUS_RELEASE_COMMIT := $(shell git rev-parse --quiet --verify '74f7a714^{commit}' 2>/dev/null)
 # Debian's interpreter, which finds the modules that apt installs.
 PYTHON := /usr/bin/python3
 # One job per core, and at most one per GiB of available memory.
@@ -61,7 +63,7 @@ demo test-python: export PYTHONPATH := $(CURDIR)/$(BUILD_DIRECTORY)/python
 .PHONY: build demo test test-cpp test-simulation fault-tools test-python test-sanitizers build-address build-thread fuzz soak
 .PHONY: package build-portable test-extras lint format tools peer-tools configure clean
 .PHONY: build-tests python-test-programs test-cpp-sanitized test-python-sanitized ci-tools log-tools record-protocol
-.PHONY: check-promises
+.PHONY: check-promises build-previous-release
 
 build: configure
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python
@@ -103,7 +105,16 @@ fault-tools: build
 python-test-programs: fault-tools
 	ninja -C $(BUILD_DIRECTORY) -j$(JOBS) append_and_replay storylog-peer-bench storylog_next_release
 
-test-python: python-test-programs
+build-previous-release: export CCACHE_BASEDIR := $(CURDIR)/build/previous-release
+build-previous-release: configure
+ifneq ($(PREVIOUS_RELEASE_COMMIT),)
+	mkdir -p build/previous-release
+	git archive $(PREVIOUS_RELEASE_COMMIT) | tar --extract --directory build/previous-release
+	cd build/previous-release && cmake $(CMAKE_OPTIONS) -B $(BUILD_DIRECTORY) -DCMAKE_BUILD_TYPE=Release
+	ninja -C build/previous-release/$(BUILD_DIRECTORY) -j$(JOBS) storylog storylog_python storylog_record
+endif
+
+test-python: python-test-programs build-previous-release
 	@scripts/install-packages $(PYTHON_TEST_PACKAGES)
 	$(PYTEST) --durations=20
 

@@ -2,7 +2,8 @@
 #
 # Tests on real processes depend on timing, so they and the builds that they wait for have the normal priority. The C++
 # tests have a lower one, and what only needs the CPU has the lowest. At most two phases compile at once.
-FOREGROUND_PHASES := configure ci-tools build-tests build-portable test-python test-extras test-python-sanitized
+FOREGROUND_PHASES := configure ci-tools build-tests build-portable build-previous-release
+FOREGROUND_PHASES += test-python test-extras test-python-sanitized
 CPP_TEST_PHASES := test-cpp test-cpp-sanitized
 BACKGROUND_PHASES := test-simulation build-address build-thread fuzz lint
 PHASES := $(FOREGROUND_PHASES) $(CPP_TEST_PHASES) $(BACKGROUND_PHASES)
@@ -13,7 +14,8 @@ all: $(PHASES)
 ci-tools build-tests: configure
 # Without the tools and the portable build, the tests of S3, the peer benchmarks and the packages would be skipped.
 build-portable: ci-tools
-test-python test-extras test-cpp build-address lint: build-tests build-portable
+build-previous-release: build-portable
+test-python test-extras test-cpp build-address lint: build-tests build-previous-release
 test-simulation: test-cpp
 build-thread: build-address
 fuzz: build-address

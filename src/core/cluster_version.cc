@@ -3,7 +3,7 @@
 namespace storylog {
 
 VersionRange get_release_versions() {
-  constexpr ClusterVersion kReleaseVersion = 6;
+  constexpr ClusterVersion kReleaseVersion = 7;
 #ifdef STORYLOG_NEXT_RELEASE
   return {kReleaseVersion, kReleaseVersion + 1};
 #else

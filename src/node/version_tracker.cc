@@ -58,7 +58,7 @@ void VersionTracker::report_versions(const GetVersionsRequest& request, const Re
   const auto send_reply = [this, responder] {
     GetVersionsReply reply{node_name_, STORYLOG_VERSION, cluster_.version, server_.count_client_connections()};
 #ifdef STORYLOG_NEXT_RELEASE
-    if (responder.get_permitted_version() > kBaseClusterVersion) reply.next_release_field = true;
+    if (responder.get_permitted_version() >= NextReleaseRequest::kGate) reply.next_release_field = true;
 #endif
     responder.send_reply(reply);
   };

@@ -22,7 +22,7 @@ struct GetVersionsReply {
   std::optional<bool> next_release_field;
 
   STORYLOG_FIELDS((1, node_name), (2, release), (3, cluster_version), (4, client_connection_counts),
-                  (195, next_release_field, kBaseClusterVersion + 1))
+                  (195, next_release_field, kBaseClusterVersion + 2))
 #else
   STORYLOG_FIELDS((1, node_name), (2, release), (3, cluster_version), (4, client_connection_counts))
 #endif
@@ -41,7 +41,7 @@ struct GetVersionsRequest {
 // Only the stand-in for the next release sends and serves it.
 struct NextReleaseRequest {
   static constexpr MethodId kMethod = 301;
-  static constexpr ClusterVersion kGate = kBaseClusterVersion + 1;
+  static constexpr ClusterVersion kGate = kBaseClusterVersion + 2;
   using Reply = EmptyReply;
 };
 

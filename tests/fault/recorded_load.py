@@ -20,10 +20,10 @@ def run_checker(*arguments):
 
 
 class Recorder:
-    def __init__(self, endpoint, history_path, options, environment=None):
+    def __init__(self, endpoint, history_path, options, environment=None, build_directory=BUILD_DIRECTORY):
         self.history_path = history_path
         self.progress_path = history_path.with_suffix(".progress")
-        command = [BUILD_DIRECTORY / "test_bin/storylog_record", f"--endpoint={endpoint}", f"--output={history_path}"]
+        command = [build_directory / "test_bin/storylog_record", f"--endpoint={endpoint}", f"--output={history_path}"]
         with self.progress_path.open("w") as output:
             self.process = subprocess.Popen([*command, *options, "--duration=2h"], stdout=output, env=environment)
 
@@ -78,14 +78,18 @@ class RecordedLoad:
 
 
 @contextlib.contextmanager
-def run_checked_load(cluster, events_per_second=1000, checker_options=(), recorder_options=()):
+def run_checked_load(
+    cluster, events_per_second=1000, checker_options=(), recorder_options=(), first_build_directory=BUILD_DIRECTORY
+):
     """Records load during the block. Then requires that the cluster recovers and that the histories pass."""
     with contextlib.ExitStack() as stack:
         load = RecordedLoad(cluster, [])
         for index in range(RECORDER_COUNT):
             history_path = cluster.directory / f"recorder{index}.history"
             options = [f"--rate={events_per_second // RECORDER_COUNT}", *recorder_options]
-            recorder = Recorder(cluster.endpoint, history_path, options, os.environ | cluster.recorder_environment)
+            environment = os.environ | cluster.recorder_environment
+            build_directory = BUILD_DIRECTORY if index else first_build_directory
+            recorder = Recorder(cluster.endpoint, history_path, options, environment, build_directory)
             stack.enter_context(recorder.process)
             stack.callback(recorder.process.kill)
             load.recorders.append(recorder)

@@ -2,7 +2,7 @@
 
 import functools
 
-from support.releases import CURRENT_BINARY, NEXT_BINARY, install_release, list_machines
+from support.releases import CURRENT_BINARY, NEXT_BINARY, NEXT_VERSION, install_release, list_machines
 
 
 class RollingUpgrade:
@@ -32,5 +32,6 @@ class RollingUpgrade:
 
     def finalize_upgrade(self):
         self.print_step("finalize_upgrade")
-        assert self.cluster.run_client_command("upgrade", "finalize", "--timeout=2m").record["cluster_version"] == 7
+        status = self.cluster.run_client_command("upgrade", "finalize", "--timeout=2m").record
+        assert status["cluster_version"] == NEXT_VERSION
         self.cluster.recovery_binary = NEXT_BINARY

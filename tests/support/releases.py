@@ -1,9 +1,12 @@
-"""Changes the release of a local cluster's nodes. The next release is a build that also supports cluster version 7."""
+"""Changes the release of a local cluster's nodes. The next release is a build with one more cluster version."""
 
 from concurrent.futures import ThreadPoolExecutor
 
-from support.cli import BUILD_DIRECTORY, STORYLOG_BINARY
+from support.cli import BUILD_DIRECTORY, REPOSITORY_ROOT, STORYLOG_BINARY
 
+PREVIOUS_VERSION, CURRENT_VERSION, NEXT_VERSION = 6, 7, 8
+PREVIOUS_BUILD_DIRECTORY = REPOSITORY_ROOT / "build/previous-release/build/release"
+PREVIOUS_BINARY = PREVIOUS_BUILD_DIRECTORY / "bin/storylog"
 CURRENT_BINARY = STORYLOG_BINARY
 NEXT_BINARY = BUILD_DIRECTORY / "test_bin/storylog_next_release"
 

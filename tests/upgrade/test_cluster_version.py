@@ -5,7 +5,7 @@ import storylog
 from support.backups import BackupLocation
 from support.cli import run_storylog
 from support.http_client import HttpClient
-from support.releases import CURRENT_BINARY, NEXT_BINARY
+from support.releases import CURRENT_BINARY, CURRENT_VERSION, NEXT_BINARY, NEXT_VERSION, PREVIOUS_VERSION
 from support.waiting import wait_until
 
 
@@ -29,21 +29,21 @@ def restart_node(cluster, name, binary, **options):
 
 def test_every_interface_lists_the_versions_of_nodes_and_clients(shared_cluster):
     status = read_status(shared_cluster)
-    assert (status["cluster_version"], status["can_finalize"]) == (6, False)
+    assert (status["cluster_version"], status["can_finalize"]) == (CURRENT_VERSION, False)
     assert [node["name"] for node in status["nodes"]] == list_node_names(shared_cluster)
     assert status["nodes"][0] == {
         "name": "coordinator-0",
         "role": "coordinator",
         "release": storylog.__version__,
-        "cluster_version": 6,
-        "oldest_version": 6,
-        "newest_version": 6,
+        "cluster_version": CURRENT_VERSION,
+        "oldest_version": PREVIOUS_VERSION,
+        "newest_version": CURRENT_VERSION,
     }
     assert HttpClient(shared_cluster).send_request("/v1/upgrade").record.keys() == status.keys()
     with storylog.connect(shared_cluster.endpoint) as client:
         admin = client.admin()
-        assert wait_until(lambda: admin.get_upgrade_status().clients)[0].version == 6
-        assert admin.finalize_upgrade().cluster_version == 6
+        assert wait_until(lambda: admin.get_upgrade_status().clients)[0].version == CURRENT_VERSION
+        assert admin.finalize_upgrade().cluster_version == CURRENT_VERSION
 
 
 def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster):
@@ -52,13 +52,13 @@ def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster):
         restart_node(cluster, name, NEXT_BINARY)
     refusal = cluster.run_client_command("upgrade", "finalize", expected_status=1).record
     assert refusal["error"] == "INVALID_ARGUMENT"
-    assert f"above 6: {first_name};" in refusal["message"]
+    assert f"above {CURRENT_VERSION}: {first_name};" in refusal["message"]
 
     restart_node(cluster, first_name, NEXT_BINARY)
     assert read_status(cluster)["can_finalize"]
     restart_node(cluster, "keeper-0", CURRENT_BINARY)
     status = read_status(cluster)
-    assert (status["cluster_version"], status["can_finalize"]) == (6, False)
+    assert (status["cluster_version"], status["can_finalize"]) == (CURRENT_VERSION, False)
     restart_node(cluster, "keeper-0", NEXT_BINARY)
 
     # Each append creates a story, so requests to etcd are under way while its record changes.
@@ -73,8 +73,8 @@ def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster):
         appends = executor.submit(append_to_new_stories, client)
         try:
             wait_until(lambda: stories or appends.done())
-            assert cluster.run_client_command("upgrade", "finalize").record["cluster_version"] == 7
-            assert {node["cluster_version"] for node in read_status(cluster)["nodes"]} == {7}
+            assert cluster.run_client_command("upgrade", "finalize").record["cluster_version"] == NEXT_VERSION
+            assert {node["cluster_version"] for node in read_status(cluster)["nodes"]} == {NEXT_VERSION}
         finally:
             is_finalized.set()
         appends.result()
@@ -82,7 +82,7 @@ def test_nodes_roll_back_until_the_upgrade_is_finalized(cluster):
     assert not [name for name in list_node_names(cluster) if "refusing etcd" in cluster.read_log(name)]
 
     restart_node(cluster, "keeper-0", CURRENT_BINARY, expected_status=1)
-    assert "this release is too old for cluster_version=7" in cluster.read_log("keeper-0")
+    assert f"this release is too old for cluster_version={NEXT_VERSION}" in cluster.read_log("keeper-0")
     restart_node(cluster, "keeper-0", NEXT_BINARY)
     cluster.run_client_command("status", "--wait=2m")
 

@@ -6,6 +6,7 @@ import pytest
 
 from support.cli import run_storylog
 from support.frames import ERROR, HEADER_SIZE_BYTES, REPLY, VERSION, decode_message, encode_frame, encode_message
+from support.releases import NEXT_VERSION
 
 UNAUTHENTICATED, INCOMPATIBLE_VERSION = 10, 14
 RELEASED_REFUSALS = {
@@ -60,10 +61,10 @@ def test_server_refuses_an_old_version_in_a_frame_that_the_client_can_decode(sha
 
 def test_server_refuses_a_new_version_for_that_call_alone(shared_cluster):
     with connect_to_keeper(shared_cluster) as connection, connection.makefile("rb") as stream:
-        connection.sendall(encode_frame(version=VERSION + 1) + encode_frame(call_id=2))
+        connection.sendall(encode_frame(version=NEXT_VERSION) + encode_frame(call_id=2))
         header = stream.read(HEADER_SIZE_BYTES)
         body = stream.read(int.from_bytes(header[16:20], "little"))
-        assert header + body == encode_frame(body, version=VERSION + 1, frame_type=ERROR, method=0)
+        assert header + body == encode_frame(body, version=NEXT_VERSION, frame_type=ERROR, method=0)
         assert decode_message(body)[1] == INCOMPATIBLE_VERSION
-        assert f"too new: its request has protocol_version={VERSION + 1}".encode() in decode_message(body)[2]
+        assert f"too new: its request has protocol_version={NEXT_VERSION}".encode() in decode_message(body)[2]
         assert tuple(stream.read(HEADER_SIZE_BYTES)[4:6]) == (VERSION, REPLY)

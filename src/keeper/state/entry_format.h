@@ -33,7 +33,7 @@ enum class SectionType : uint8_t {
 };
 
 constexpr ClusterVersion get_value_gate(SectionType type) {
-  return type == SectionType::kNextReleaseTest ? kBaseClusterVersion + 1 : kBaseClusterVersion;
+  return type == SectionType::kNextReleaseTest ? kBaseClusterVersion + 2 : kBaseClusterVersion;
 }
 
 struct EntrySection {

@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view kFileMagic = "storylog wal";
 #ifdef STORYLOG_NEXT_RELEASE
-constexpr StoredFormat kFormat{.name = "WAL file", .gated_version = 2, .gate = kBaseClusterVersion + 1};
+constexpr StoredFormat kFormat{.name = "WAL file", .gated_version = 2, .gate = kBaseClusterVersion + 2};
 #else
 constexpr StoredFormat kFormat{.name = "WAL file"};
 #endif

@@ -5,7 +5,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr ClusterVersion kNext = kBaseClusterVersion + 1;
+constexpr ClusterVersion kNext = get_value_gate(SectionType::kNextReleaseTest);
 
 struct IgnoringObserver : ShardObserver {
   void handle_new_events(ShardId /*shard*/, std::span<const IndexEntry> /*events*/) override {}
