@@ -125,7 +125,7 @@ struct ClusterStatus {
   Duration max_clock_error{};          // Among the live keepers.
   uint64_t lagging_story_count = 0;    // Stories with a shard in a partition that has committed nothing for a second.
   std::vector<StoryProgress> stories;  // Up to 20: those furthest behind, then the busiest.
-  // "zone", "machine" or "none": what could fail now, with its disks, while every promise holds.
+  // "zone", "machine", "process" or "none": what could fail now, with its data, while every promise holds.
   std::string tolerated_failure = "none";
 
   // Returns whether the disks of any one machine could be lost, by evidence that is newer than the request.

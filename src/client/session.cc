@@ -126,9 +126,13 @@ void Session::list_mergers(Duration timeout, Callback<ListMergersReply> callback
         // A merger or a coordinator that has just started causes a shorter absence.
         const auto is_absent = [](const NodeStatus& merger) { return !merger.is_live && merger.absent_for >= 1s; };
         if (reply && !reply->mergers.empty() && std::ranges::all_of(reply->mergers, is_absent))
-          coordinator_health_.mark_failed(coordinator_health_.get_preferred_node(), runtime_.get_monotonic_time());
+          avoid_preferred_coordinator();
         callback(std::move(reply));
       });
+}
+
+void Session::avoid_preferred_coordinator() {
+  coordinator_health_.mark_failed(coordinator_health_.get_preferred_node(), runtime_.get_monotonic_time());
 }
 
 const std::vector<NodeEndpoint>& Session::get_coordinators() {

@@ -98,6 +98,8 @@ class Session {
 
   // Asks any coordinator. If that one reaches no merger, later calls prefer another.
   void list_mergers(Duration timeout, Callback<ListMergersReply> callback);
+  // Makes later calls prefer another coordinator than they do now.
+  void avoid_preferred_coordinator();
 
   // Sends an idempotent request, whose reply has a `rejection` field, to the partition's leader. Follows failovers
   // and retries every rejection except kShardEnded until `timeout`. Its other keepers relay to an unreachable leader.

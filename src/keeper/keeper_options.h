@@ -23,6 +23,7 @@ struct KeeperOptions {
   uint64_t index_bytes = 1088 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
   uint64_t claim_table_bytes = 256 * kMiB;  // Idle tables are evicted above it, and one story may use half.
+  uint64_t claim_nonce_count = 4'000'000;   // Of a partition's answered claim calls whose deadlines have not passed.
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t append_queue_bytes = 64 * kMiB;
   uint64_t commit_backlog_bytes = 4 * kMiB;        // Of a partition's uncommitted log. Appends are queued above it.

@@ -44,6 +44,8 @@ struct NodeContext {
       std::make_shared<std::map<StoryId, std::string>>();
   // Only on a coordinator: etcd's voting members at the last health check. Zero if unknown.
   std::shared_ptr<size_t> etcd_member_count = std::make_shared<size_t>();
+  // Only on a coordinator: see MirroredStore::confirm_mirrors.
+  std::function<void(const Callback<std::vector<IncarnationId>>&)> confirm_mirrors;
 };
 
 // A keeper, merger or coordinator. It starts in its constructor, and is destroyed only when its event loop will

@@ -11,6 +11,7 @@
 #include "core/identifiers.h"
 #include "schema/protocol/byte_range.h"
 #include "schema/protocol/event_totals.h"
+#include "schema/protocol/story.h"
 
 namespace storylog {
 
@@ -94,9 +95,13 @@ struct CatalogRecord {
   uint64_t abandonment_count = 0;  // Of the edits that have given up published extents.
   Timestamp ids_expired_through;   // The id floor, over all extents that were ever published.
   Duration max_id_lead{};          // Over all extents that were ever published.
+  // Both lists are ascending and bounded, and outlast a manifest. Release 0.5.0 drops them.
+  std::vector<TimeRange> loss_bounds;       // Unless it is empty, every lost extent lies within one of them.
+  std::vector<TimeRange> abandoned_ranges;  // All their events were given up. It may omit any such range.
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (10, lost_through), (11, id_slice_bits),
-                  (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through), (175, max_id_lead))
+                  (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through), (175, max_id_lead),
+                  (210, loss_bounds), (211, abandoned_ranges))
 };
 
 struct CatalogChunkReference {
@@ -121,10 +126,12 @@ struct CatalogHead {
   uint64_t abandonment_count = 0;
   Timestamp ids_expired_through;
   Duration max_id_lead{};
+  std::vector<TimeRange> loss_bounds;
+  std::vector<TimeRange> abandoned_ranges;
 
   STORYLOG_FIELDS((1, expired_through), (2, merged_through), (3, extents), (4, chunks), (10, lost_through),
                   (11, id_slice_bits), (12, last_loss_at), (13, abandonment_count), (14, ids_expired_through),
-                  (20, totals), (175, max_id_lead))
+                  (20, totals), (175, max_id_lead), (210, loss_bounds), (211, abandoned_ranges))
 };
 
 // Decodes one field of a CatalogHead.

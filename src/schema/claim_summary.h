@@ -17,6 +17,13 @@ struct ClaimSummary {
   bool is_lease_clock_stopped = false;
   // The story's lease clock if that is stopped, and otherwise its distance from the partition's.
   Duration lease_clock_base{};
+  // The table lacks some released claims. Only set in a log of cluster version 7 or higher.
+  bool has_evicted_claims = false;
+  // The leases of a release before 0.5.0 stay paused until the story's first claim call or listing.
+  bool awaits_first_call = false;
+  // No stamp bound of a finished claim is above `finish_fence_end`, or more than `finish_fence_age` after its finish.
+  Timestamp finish_fence_end;
+  Duration finish_fence_age{};
 
   Duration get_lease_clock(Duration partition_lease_clock) const {
     return is_lease_clock_stopped ? lease_clock_base : lease_clock_base + partition_lease_clock;
@@ -29,7 +36,8 @@ struct ClaimSummary {
   bool operator==(const ClaimSummary&) const = default;
 
   STORYLOG_FIELDS((1, open_from), (2, has_unleased_claims), (3, expired_through), (4, lost_through),
-                  (5, is_lease_clock_stopped), (6, lease_clock_base))
+                  (5, is_lease_clock_stopped), (6, lease_clock_base), (7, has_evicted_claims), (8, awaits_first_call),
+                  (9, finish_fence_end), (10, finish_fence_age))
 };
 
 }  // namespace storylog

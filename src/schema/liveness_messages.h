@@ -13,7 +13,7 @@ struct FindLiveMergersReply {
   STORYLOG_FIELDS((1, mergers))
 };
 
-// Selects the mergers that are live according to the receiver's own polls.
+// Selects the nodes that are live according to the receiver's own polls. Release 0.5.0 selects only mergers.
 struct FindLiveMergersRequest {
   static constexpr MethodId kMethod = 89;
   using Reply = FindLiveMergersReply;

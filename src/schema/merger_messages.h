@@ -35,10 +35,13 @@ struct MergerStatus {
   Duration write_delay{};             // The age of the oldest unfinished write to its disk.
   bool is_metadata_mirrored = false;  // To the archive, by this merger or by a live one that precedes it.
   Duration extra_health_timeout{};    // How much longer its health check may take, because the archive is slow.
+  Revision drain_revision;  // With `is_drained`: of the NodeStateRecord that it answers. Zero from release 0.5.0.
+  // The one against which its health check compares the copies of its files. Absent from release 0.5.0.
+  std::optional<FailureDomain> failure_domain;
 
   STORYLOG_FIELDS((1, is_drained), (2, file_count), (3, stored_bytes), (4, unpublished_bytes), (5, archive_error),
                   (8, has_archive), (9, upload_copy_count), (10, lost_archive_ranges), (20, write_delay),
-                  (21, is_metadata_mirrored), (150, extra_health_timeout))
+                  (21, is_metadata_mirrored), (150, extra_health_timeout), (160, drain_revision), (161, failure_domain))
 };
 
 struct GetMergerStatusRequest {

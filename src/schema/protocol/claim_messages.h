@@ -65,6 +65,8 @@ struct ClaimRecord {
   bool is_kept_alive = false;
   // Ascending. Each earlier generation that is above the first of these, and is none of them, was released.
   std::vector<uint64_t> unreleased_generations;
+  // The event with the claim's id is known not to be an unleased first take, so the claim is free without an entry.
+  bool is_evictable = false;
 
   // The claim ends when the story expires the events at this time.
   Timestamp get_retention_start() const { return std::max(updated_at, extended_at); }
@@ -75,7 +77,7 @@ struct ClaimRecord {
   STORYLOG_FIELDS((1, id), (2, phase), (3, owner), (4, generation), (5, nonce), (6, run_id), (7, pool), (8, taken_at),
                   (9, payload_id), (10, updated_at), (11, lease), (12, lease_start), (13, lease_clock),
                   (14, fenced_until), (15, finished_at), (16, result_id), (17, result_hash), (18, result_kind),
-                  (19, extended_at), (20, is_kept_alive), (21, unreleased_generations))
+                  (19, extended_at), (20, is_kept_alive), (21, unreleased_generations), (22, is_evictable))
 };
 
 // A claim, and its state by the leader's clocks.
@@ -184,9 +186,11 @@ struct ListClaimsReply {
   bool has_unleased_claims = false;
   Timestamp expired_through;  // The claims with a lower ClaimRecord::get_retention_start have ended.
   Timestamp lost_through;     // As in ChangeClaimReply.
+  // The table lacks some released claims, so a listing of the free ones must also replay the releases.
+  bool has_evicted_claims = false;
 
   STORYLOG_FIELDS((1, rejection), (2, claims), (3, has_more), (4, pending_claim_ids), (5, complete_through),
-                  (6, has_unleased_claims), (7, expired_through), (8, lost_through))
+                  (6, has_unleased_claims), (7, expired_through), (8, lost_through), (9, has_evicted_claims))
 };
 
 // Reads the leader's table, which has every unfinished claim but the unleased first takes. Idempotent. It needs the
