@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "merger/catalog/segment_locator.h"
+#include "merger/files/segment_repair.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_reader.h"
 
@@ -58,7 +59,9 @@ SegmentFetcher::SegmentFetcher(const MergerContext& context, MergerDirectory& di
       decode_pool_(context.runtime.create_worker_pool("segment-decode", context.options.thread_count)) {}
 
 void SegmentFetcher::fetch_segment(StoryId story, const Extent& extent, Callback<EncodedSegment> callback) {
-  const auto verify = [story, extent](std::string bytes) { return verify_segment(std::move(bytes), story, extent); };
+  const auto verify = [story, extent](std::string bytes) {
+    return verify_or_repair_segment(std::move(bytes), story, extent);
+  };
   fetch_ranges<EncodedSegment>(
       extent, {{0, extent.bytes.size_bytes}}, verify, std::move(callback),
       extent.bytes.size_bytes <= kMaxEventLoopVerifyBytes ? DecodeThread::kEventLoop : DecodeThread::kWorker);

@@ -45,7 +45,7 @@ class SegmentFetcher {
                 });
   }
 
-  // Yields the whole segment, with every checksum verified.
+  // Yields the whole segment, with every checksum verified. See verify_or_repair_segment.
   void fetch_segment(StoryId story, const Extent& extent, Callback<EncodedSegment> callback);
   // Falls back to the copy in the file's summary, from which it also restores a lost object.
   void fetch_manifest(StoryId story, const Extent& extent, Callback<Manifest> callback);

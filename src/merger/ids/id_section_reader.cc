@@ -50,9 +50,14 @@ void IdSectionReader::read_ids(StoryId story, const Extent& extent, Callback<IdL
 }
 
 void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback) {
+  const auto repair_if_lost = [=, this](const Result<IdLocationsPointer>& locations) {
+    if (locations || locations.error().code != ErrorCode::kDataLoss) return callback(locations);
+    repair_sections(story, extent, callback);
+  };
   const auto on_decoded = [=, this](const Result<IdLocationsPointer>& locations) {
     // A lost object is kUnavailable while a merger that might have an upload copy is down.
-    locations || !extent.is_archived() ? callback(locations) : read_summary(story, extent, locations.error(), callback);
+    if (locations || !extent.is_archived()) return repair_if_lost(locations);
+    read_summary(story, extent, locations.error(), repair_if_lost);
   };
   // The id sections directly precede the index, so one fetch suffices for a low-rate story.
   const bool is_small = extent.bytes.size_bytes <= kMaxSmallSegmentBytes;
@@ -71,6 +76,16 @@ void IdSectionReader::fetch_ids(StoryId story, const Extent& extent, const Callb
         tiers_.fetcher.fetch_ranges<IdLocationsPointer>(extent, std::move(ranges), decode, on_decoded);
       },
       is_small ? DecodeThread::kEventLoop : DecodeThread::kWorker);
+}
+
+void IdSectionReader::repair_sections(StoryId story, const Extent& extent,
+                                      const Callback<IdLocationsPointer>& callback) {
+  tiers_.fetcher.fetch_segment(story, extent, [callback](const Result<EncodedSegment>& segment) {
+    if (!segment) return callback(segment.error());
+    std::string bytes;
+    for (const IdSection& section : segment->index.id_sections) bytes += get_section(segment->bytes, section.bytes);
+    callback(decode_sections(segment->index.id_sections, bytes));
+  });
 }
 
 void IdSectionReader::read_summary(StoryId story, const Extent& extent, const Error& cause,

@@ -21,6 +21,8 @@ class IdSectionReader {
 
  private:
   void fetch_ids(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback);
+  // Derives the ids from the events, if those are intact.
+  void repair_sections(StoryId story, const Extent& extent, const Callback<IdLocationsPointer>& callback);
   // Yields `cause` if the summary is unreadable too.
   void read_summary(StoryId story, const Extent& extent, const Error& cause,
                     const Callback<IdLocationsPointer>& callback);

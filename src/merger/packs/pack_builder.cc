@@ -46,7 +46,7 @@ void merge_run_tables(Tiers& tiers, const Manifest& manifest, const std::functio
                  [=, &tiers](const Result<void>& loaded) {
                    if (!loaded || std::ranges::any_of(*tables, &std::string::empty)) return callback({});
                    tiers.run_tables.merge_tables(std::move(*tables), {}, [callback](const Result<std::string>& table) {
-                     callback(table && table->size() <= kMaxRunTableBytes ? *table : "");
+                     callback(table && can_store_run_table(*table) ? *table : "");
                    });
                  });
 }

@@ -24,8 +24,7 @@ struct SegmentTail {
 };
 
 Result<std::string> verify_run_table(std::string bytes) {
-  const Result<std::string> content = unseal_bytes(bytes);
-  if (!content) return content.error();
+  if (auto valid = verify_sealed_bytes(bytes); !valid) return valid.error();
   return bytes;
 }
 

@@ -89,6 +89,10 @@ std::string encode_run_table(const RunTable& table) {
   return seal_record(columns);
 }
 
+bool can_store_run_table(std::string_view table) {
+  return table.size() <= kMaxRunTableBytes && get_sealed_content_size(table) <= kMaxSealedContentBytes;
+}
+
 Result<RunTable> decode_run_table(std::string_view bytes, const EventFilter& filter) {
   const Result<RunColumns> columns = unseal_record<RunColumns>(bytes);
   if (!columns) return columns.error();

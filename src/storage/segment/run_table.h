@@ -38,6 +38,8 @@ struct RunTable {
 
 // The result is never empty.
 std::string encode_run_table(const RunTable& table);
+// Returns whether the intact, encoded `table` is small enough to be stored and decoded again.
+bool can_store_run_table(std::string_view table);
 // Returns the spans that match `filter`, or kDataLoss if `bytes` is damaged.
 Result<RunTable> decode_run_table(std::string_view bytes, const EventFilter& filter = {});
 // Decodes, merges and encodes.

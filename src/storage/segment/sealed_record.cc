@@ -19,13 +19,20 @@ std::string seal_bytes(std::string_view content) {
   return std::string(view_bytes(compute_hash64(frame))) + frame;
 }
 
-Result<std::string> unseal_bytes(std::string_view sealed, size_t max_content_bytes) {
+Result<void> verify_sealed_bytes(std::string_view sealed) {
   if (sealed.size() < sizeof(uint64_t)) {
     return make_error(ErrorCode::kDataLoss, "sealed record is truncated to {} bytes", sealed.size());
   }
-  const std::string_view frame = sealed.substr(sizeof(uint64_t));
-  if (auto valid = verify_checksum("record", frame, load_value<uint64_t>(sealed.data())); !valid) return valid.error();
-  return decompress_zstd_frame(frame, max_content_bytes);
+  return verify_checksum("record", sealed.substr(sizeof(uint64_t)), load_value<uint64_t>(sealed.data()));
+}
+
+uint64_t get_sealed_content_size(std::string_view sealed) {
+  return get_zstd_content_size(sealed.substr(sizeof(uint64_t)));
+}
+
+Result<std::string> unseal_bytes(std::string_view sealed, size_t max_content_bytes) {
+  if (auto valid = verify_sealed_bytes(sealed); !valid) return valid.error();
+  return decompress_zstd_frame(sealed.substr(sizeof(uint64_t)), max_content_bytes);
 }
 
 }  // namespace storylog

@@ -14,7 +14,12 @@ Result<void> verify_checksum(std::string_view subject, std::string_view bytes, u
 
 constexpr size_t kMaxSealedContentBytes = 256 * kMiB;
 
+// A writer of content without a bound must compare its size with the limit that its readers pass to unseal_bytes.
 std::string seal_bytes(std::string_view content);
+// Returns kDataLoss if `sealed` is damaged. It decompresses nothing, so no limit applies.
+Result<void> verify_sealed_bytes(std::string_view sealed);
+// Requires that `sealed` is intact.
+uint64_t get_sealed_content_size(std::string_view sealed);
 Result<std::string> unseal_bytes(std::string_view sealed, size_t max_content_bytes = kMaxSealedContentBytes);
 
 template <typename Record>

@@ -164,7 +164,7 @@ Result<SegmentIndex> decode_segment_index(std::string_view tail, StoryId story, 
   return index;
 }
 
-Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Extent& extent) {
+Result<SegmentIndex> verify_segment_events(std::string_view bytes, StoryId story, const Extent& extent) {
   Result<SegmentIndex> index = decode_segment_index(get_section(bytes, get_index_range(extent)), story, extent);
   if (!index) return index.error();
   for (const RowGroup& row_group : index->row_groups) {
@@ -173,12 +173,18 @@ Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Ex
       if (!valid) return valid.error();
     }
   }
+  return index;
+}
+
+Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Extent& extent) {
+  Result<SegmentIndex> index = verify_segment_events(bytes, story, extent);
+  if (!index) return index.error();
   for (const IdSection& section : index->id_sections) {
     const Result<void> valid = verify_checksum("id section", get_section(bytes, section.bytes), section.checksum);
     if (!valid) return valid.error();
   }
   if (index->run_table.size_bytes > 0) {
-    if (const auto content = unseal_bytes(get_section(bytes, index->run_table)); !content) return content.error();
+    if (auto valid = verify_sealed_bytes(get_section(bytes, index->run_table)); !valid) return valid.error();
   }
   return EncodedSegment{std::move(bytes), extent.index_size_bytes, std::move(*index)};
 }

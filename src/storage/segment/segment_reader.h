@@ -64,6 +64,8 @@ ByteRange get_index_range(const Extent& extent);
 // time range of `extent`, and that its sizes are possible.
 Result<SegmentIndex> decode_segment_index(std::string_view tail, StoryId story, const Extent& extent);
 
+// Verifies the index and the blocks of the whole segment `bytes`. Its other sections are derived from those.
+Result<SegmentIndex> verify_segment_events(std::string_view bytes, StoryId story, const Extent& extent);
 // Verifies every checksum of the whole segment `bytes`.
 Result<EncodedSegment> verify_segment(std::string bytes, StoryId story, const Extent& extent);
 

@@ -137,7 +137,7 @@ std::set<std::string_view> find_rare_kinds(std::span<const EncodedSegment> segme
 }
 
 void append_run_table(EncodedSegment& segment, const Result<std::string>& table) {
-  if (table && table->size() <= kMaxRunTableBytes) segment.index.run_table = append_section(segment.bytes, *table);
+  if (table && can_store_run_table(*table)) segment.index.run_table = append_section(segment.bytes, *table);
 }
 
 void append_index(EncodedSegment& segment) {

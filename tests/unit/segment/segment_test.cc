@@ -262,5 +262,35 @@ TEST(SegmentFile, ParsesOnlyItsOwnNames) {
   EXPECT_FALSE(parse_segment_file_name("abc.segments"));
 }
 
+// The run ids differ only in their first bytes, so the table compresses to less than kMaxRunTableBytes.
+TEST(Segment, StoresNoRunTableThatItsReadersRefuse) {
+  constexpr size_t kRunsPerSegment = 100'000;
+  constexpr size_t kSegmentCount = 23;
+  std::vector<EncodedSegment> segments;
+  for (size_t segment_index = 0; segment_index < kSegmentCount; ++segment_index) {
+    const Timestamp start = kStart + static_cast<int>(segment_index) * 1us;
+    std::string records;
+    for (size_t index = segment_index * kRunsPerSegment; index < (segment_index + 1) * kRunsPerSegment; ++index) {
+      const std::string name = fmt::format("{:08}", index);
+      append_event_record(records, {start, name, "", fmt::format("{:x<{}}", name, kMaxNameBytes), ""});
+    }
+    segments.push_back(encode_range(records, start, start + 1us));
+  }
+  const EncodedSegment joined = concatenate_segments(segments);
+  EXPECT_EQ(joined.index.run_table.size_bytes, 0);
+  EXPECT_TRUE(verify_segment(joined.bytes, kStory, make_extent(joined)));
+}
+
+TEST(Segment, WithAnOversizedRunTableOfAnEarlierReleaseIsIntact) {
+  EncodedSegment segment = encode_range(generate_records(10), kStart, kEnd);
+  const std::string table = seal_bytes(std::string(kMaxSealedContentBytes + 1, 'x'));
+  segment.bytes.resize(segment.bytes.size() - segment.index_size_bytes);
+  segment.index.run_table = {segment.bytes.size(), table.size()};
+  const std::string sealed_index = seal_record(segment.index);
+  segment.bytes += table + sealed_index;
+  segment.index_size_bytes = sealed_index.size();
+  EXPECT_TRUE(verify_segment(segment.bytes, kStory, make_extent(segment)));
+}
+
 }  // namespace
 }  // namespace storylog
