@@ -22,7 +22,7 @@ enum class ClaimState : uint8_t {
 struct ClaimStatus {
   std::string operation_id;
   ClaimState state = ClaimState::kFree;
-  std::string owner;                    // Empty if the claim is free.
+  std::string owner;                    // Empty if the claim is free or released.
   uint64_t generation = 0;              // Rises with each win, and never repeats.
   Timestamp timestamp;                  // Of the winning call's event. The epoch if the claim is free.
   std::optional<Timestamp> expires_at;  // A lower bound, because a lease pauses while it cannot be renewed.

@@ -9,7 +9,7 @@ from . import aio
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, count_fitting_items, take_items
 from ._native import format_timestamp
 from ._payloads import encode_json
-from .claims import ClaimStatus
+from .claims import ClaimStatus, HolderFields
 from .errors import StorylogError
 
 _MAX_LISTED_COUNT = MAX_REPLY_BYTES // 32
@@ -30,11 +30,14 @@ def _convert_status(status: ClaimStatus) -> dict[str, Any]:
 class ClaimTools:
     def __init__(self, client: aio.Client) -> None:
         self._client = client
-        self._renewal_tasks: set[asyncio.Task[None]] = set()
+        self._renewal_tasks: dict[tuple[str, HolderFields], asyncio.Task[None]] = {}
 
-    async def _renew_until_ended(self, story: str, claim: aio.Claim) -> None:
-        with contextlib.suppress(StorylogError):  # The holder's next call reports it.
-            await self._client.story(story)._wait_for_renewals(claim._get_caller()[1])
+    async def _renew_until_ended(self, story: str, holder: HolderFields) -> None:
+        try:
+            with contextlib.suppress(StorylogError):  # The holder's next call reports it.
+                await self._client.story(story)._wait_for_renewals(holder)
+        finally:
+            del self._renewal_tasks[story, holder]
 
     async def claim(
         self,
@@ -57,7 +60,8 @@ class ClaimTools:
         With `keep_alive`, this server renews it until it is released or finished, or the server exits.
         With `unchanged_since` (a replay's `complete_through`), the call loses as `stale` if an event of `kinds` and
         `run_ids` came first: replay, and decide again. With `pool`, it loses as `pool_full` while `limit` other claims
-        of that pool are held. After OUTCOME_UNKNOWN, claim again and check `owner`.
+        of that pool are held. After OUTCOME_UNKNOWN or a restart, repeat the call: if `state` is "held" and `owner` is
+        yours, your earlier call has won, and `keep_alive` applies.
         """
         with convert_errors():
             claim = await self._client.story(story).claim(
@@ -72,10 +76,10 @@ class ClaimTools:
                 pool=pool,
                 limit=limit,
             )
-        if claim.won and keep_alive:
-            task = asyncio.create_task(self._renew_until_ended(story, claim))
-            self._renewal_tasks.add(task)
-            task.add_done_callback(self._renewal_tasks.discard)
+        holder = claim._get_caller()[1]
+        is_holder = claim.won or (claim.state, claim.owner) == ("held", owner)
+        if keep_alive and is_holder and (story, holder) not in self._renewal_tasks:
+            self._renewal_tasks[story, holder] = asyncio.create_task(self._renew_until_ended(story, holder))
         return encode_json(_convert_status(claim))
 
     async def renew_claim(

@@ -45,6 +45,7 @@ class ClaimStatus:
     state: ClaimState
     """The next `claim` call wins a free or expired claim."""
     owner: str | None
+    """Also None while a released claim is held for its fenced writer."""
     generation: int
     """Rises with each win, and never repeats."""
     timestamp: int | None
@@ -131,7 +132,7 @@ class BaseClaim(ClaimStatus, Generic[_StatusResult, _KeepAlive]):
         """Renew the lease during a `with` block, also through outages, until the claim is released or finished.
 
         If the lease is lost, `on_lost` is called once: on another thread, or on the asyncio client's event loop.
-        Without it, leaving the block raises.
+        Without it, leaving the block raises. A claim that was released or finished before the block counts as lost.
         """
         story, holder = self._get_holding_caller()
         return story._keep_alive(holder, on_lost)

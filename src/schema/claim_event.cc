@@ -292,7 +292,7 @@ ClaimStatus make_claim_status(const ReportedClaim& claim, Timestamp lost_through
   ClaimStatus status{.operation_id = record.id, .state = claim.state, .generation = record.generation};
   status.complete = record.updated_at >= lost_through;
   if (claim.state == ClaimState::kFree) return status;
-  status.owner = record.owner;
+  if (record.phase != ClaimPhase::kReleased) status.owner = record.owner;
   status.timestamp = record.taken_at;
   status.run_id = record.run_id;
   if (record.phase == ClaimPhase::kReleased) {

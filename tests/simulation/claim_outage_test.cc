@@ -234,6 +234,50 @@ TEST_F(LeaseRenewerTest, RecognizesAReleaseByAnotherProcessWithoutAnyRead) {
   EXPECT_TRUE(end.value());
 }
 
+// The parameters are the call that ends the claim, and whether the renewer's session makes it.
+struct EndedClaimTest : LeaseRenewerTest, testing::WithParamInterface<std::tuple<ClaimAction, bool>> {
+  void end_claim() { ASSERT_TRUE(update_claim(std::get<1>(GetParam()) ? first : second, std::get<0>(GetParam()))); }
+  void start_renewer() {
+    renewer.emplace(first, kStory, ClaimHolder{claim_id, "first", 1}, [this](Result<void> result) { end = result; });
+  }
+};
+
+TEST_P(EndedClaimTest, RenewerThatStartsAfterTheEndReportsALoss) {
+  renewer.reset();
+  end_claim();
+  simulator.run_for(100ms);
+  start_renewer();
+  simulator.run_for(1s);
+  ASSERT_FALSE(end.value());
+  EXPECT_EQ(end.value().error().code, ErrorCode::kLeaseLost);
+}
+
+TEST_P(EndedClaimTest, EndBeforeTheFirstRenewalIsNoLoss) {
+  simulator.get_network().isolate_machine("agent-0");
+  start_renewer();
+  simulator.run_for(3s);
+  if (std::get<1>(GetParam())) simulator.get_network().heal_all();
+  end_claim();
+  simulator.get_network().heal_all();
+  simulator.run_until([this] { return end.has_value(); });
+  EXPECT_TRUE(end.value());
+}
+
+INSTANTIATE_TEST_SUITE_P(Ends, EndedClaimTest,
+                         testing::Combine(testing::Values(ClaimAction::kRelease, ClaimAction::kFinish),
+                                          testing::Bool()));
+
+TEST_F(ClaimTest, RestartedOwnerKeepsItsLeaseWhileItsPayloadIsUnreadable) {
+  ASSERT_TRUE(take_claim(first, "first", {.lease = 2s, .payload = "configuration"})->won);
+  renew_claim(5, 1s);
+  for (const char* name : {"merger-0", "merger-1"}) simulator.get_network().isolate_machine(name);
+  renew_claim(1, 0s);
+  const ClaimResult claim = take_claim(start_session(), "first", {.lease = 2s});
+  EXPECT_EQ(claim->owner, "first");
+  EXPECT_FALSE(claim->complete);
+  EXPECT_FALSE(take_claim(second, "second")->won);
+}
+
 TEST_F(LeaseRenewerTest, DoesNotCountAnOutageTowardsALaterRefusal) {
   ASSERT_TRUE(update_claim(second, ClaimAction::kRenew, {.lease = 10s}));
   simulator.run_for(1s);

@@ -9,7 +9,8 @@ namespace storylog {
 namespace {
 
 // An owner must not lose its lease while it waits for a payload that it probably does not need.
-constexpr Duration kMaxUpdatePayloadTimeout = 2s;
+constexpr Duration kMaxOwnerPayloadTimeout = 2s;
+constexpr Duration kMinOwnerPayloadTimeout = 500ms;
 
 ChangeClaimRequest make_change(ClaimRequest request) {
   ClaimOptions& options = request.options;
@@ -151,8 +152,16 @@ void ClaimCall::report_status(const ChangeClaimReply& reply) {
     if (claim_.won && !is_take) payloads_.add_payload(record.result_id, record.finished_at, change_.payload);
     payloads_.add_status(claim_, record, call_->get_layout().expired_through);
   }
-  payloads_.read_payloads(is_take ? timeout_ : std::min(timeout_, kMaxUpdatePayloadTimeout),
-                          [this] { finish_claim(std::move(claim_)); });
+  payloads_.read_payloads(choose_payload_timeout(reply.time), [this] { finish_claim(std::move(claim_)); });
+}
+
+Duration ClaimCall::choose_payload_timeout(Timestamp reply_time) const {
+  const bool is_owner = claim_.state == ClaimState::kHeld && claim_.owner == change_.owner;
+  if (is_owner && claim_.expires_at) {
+    const Duration remaining_lease = *claim_.expires_at - reply_time;
+    return std::min(timeout_, std::clamp(remaining_lease / 3, kMinOwnerPayloadTimeout, kMaxOwnerPayloadTimeout));
+  }
+  return change_.action == ClaimAction::kTake ? timeout_ : std::min(timeout_, kMaxOwnerPayloadTimeout);
 }
 
 void ClaimCall::handle_error(const Error& error) {

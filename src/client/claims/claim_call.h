@@ -52,6 +52,7 @@ class ClaimCall {
   bool may_hide_earlier_success(const ChangeClaimReply& reply) const;
   void find_surviving_owner(const Error& loss);
   void report_status(const ChangeClaimReply& reply);
+  Duration choose_payload_timeout(Timestamp reply_time) const;
   void handle_error(const Error& error);
   void report_unknown_outcome(const std::string& cause);
   void fail_claim(Error error);

@@ -25,6 +25,9 @@ LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder
       story_path_(std::move(story_path)),
       holder_(std::move(holder)),
       on_end_(std::move(on_end)),
+      start_time_(session.get_runtime().get_monotonic_time()),
+      start_timestamp_(session.get_min_timestamp()),
+      was_ended_at_start_(has_session_ended_claim()),
       timer_(session.get_runtime().create_timer()) {
   renew_lease();
 }
@@ -75,12 +78,22 @@ void LeaseRenewer::handle_renewal(const ClaimResult& result) {
   timer_->start(delay, [this] { renew_lease(); });
 }
 
+bool LeaseRenewer::has_session_ended_claim() const {
+  auto& ended_holders = session_.get_read_state().claims.ended_holders;
+  return ended_holders.find({story_path_, holder_.operation_id, holder_.generation}) != nullptr;
+}
+
+// Only since the renewals began: a caller that begins them later believes that it still holds the claim.
 bool LeaseRenewer::has_holder_ended_claim() const {
-  if (session_.get_read_state().claims.ended_holders.find({story_path_, holder_.operation_id, holder_.generation}))
-    return true;
+  if (has_session_ended_claim()) return !was_ended_at_start_;
   const std::optional<ChangeClaimReply>& reply = call_.value().get_reply();
   if (!reply || !reply->claim) return false;
   const ClaimRecord& record = reply->claim->record;
+  if (!lease_) {
+    const Timestamp max_end_time = record.generation == holder_.generation ? record.updated_at : record.taken_at;
+    const Duration elapsed_time = session_.get_runtime().get_monotonic_time() - start_time_;
+    if (max_end_time <= std::max(start_timestamp_, reply->time - elapsed_time)) return false;
+  }
   if (record.was_released_by(holder_.generation)) return true;
   return record.owner == holder_.owner && record.generation == holder_.generation &&
          (record.phase == ClaimPhase::kReleased || record.phase == ClaimPhase::kFinished);

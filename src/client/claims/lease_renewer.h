@@ -16,8 +16,9 @@ bool is_lease_paused_by(ErrorCode code);
 // storing an event whether another client has changed the lease.
 class LeaseRenewer {
  public:
-  // `on_end` gets success once the holder has released or finished the claim. It gets kLeaseLost after a takeover, and
-  // any other refusal that lasts until the lease has ended. Destruction is allowed inside it.
+  // `on_end` gets success once the holder has released or finished the claim. It gets kLeaseLost after a takeover or if
+  // the claim had ended before this call, and any other refusal that lasts until the lease has ended. Destruction is
+  // allowed inside it.
   LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end);
 
   // Renews without waiting for the interval, because another call may have changed the claim.
@@ -26,6 +27,7 @@ class LeaseRenewer {
  private:
   void renew_lease();
   void handle_renewal(const ClaimResult& result);
+  bool has_session_ended_claim() const;
   bool has_holder_ended_claim() const;
   void finish_renewals(Result<void> result);
 
@@ -33,6 +35,9 @@ class LeaseRenewer {
   const std::string story_path_;
   const ClaimHolder holder_;
   Callback<void> on_end_;
+  const MonotonicTime start_time_;
+  const Timestamp start_timestamp_;  // What the session had seen by then.
+  const bool was_ended_at_start_;
   std::optional<Duration> lease_;  // Of the last successful call, or kLeaseChangeNotice if the claim has none.
   MonotonicTime call_time_;
   MonotonicTime renewal_time_;  // When the last successful renewal began.

@@ -401,7 +401,7 @@ void ClaimCall::finish_call(ClaimVerdict verdict) {
            .time = time.partition_clock,
            .lost_through = store_.get_lost_through(record != nullptr ? record->updated_at : Timestamp::max())};
   if (record == nullptr) return;
-  reply.claim = {*record, get_claim_state(*record, time)};
+  reply.claim = report_claim(*record, time, request_.action);
   if (verdict == ClaimVerdict::kApplied && request_.requests_bound)
     reply.stamp_bound = get_stamp_bound(*record, time.partition_clock, retention_.value_or(store_.get_min_retention()));
 }

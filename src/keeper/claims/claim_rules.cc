@@ -10,6 +10,10 @@
 namespace storylog::keeper {
 namespace {
 
+// The writers of a released claim get bounds of at most this lead, and the claim is free for an interval before each.
+constexpr Duration kMaxReleasedBoundLead = 5s;
+constexpr Duration kMinFreeInterval = 1s;
+
 ClaimDecision make_failure(Error error) { return {ClaimVerdict::kFailed, std::move(error)}; }
 
 std::vector<uint64_t> list_unreleased_generations(const ClaimRecord& previous) {
@@ -68,17 +72,22 @@ ClaimDecision make_lease_loss(const ChangeClaimRequest& request, const ClaimReco
 }
 
 // Returns whether the holder's request needs no event although the claim is no longer taken.
-bool is_satisfied(const ChangeClaimRequest& request, const ClaimRecord& record, ClaimTime time) {
+bool is_satisfied(const ChangeClaimRequest& request, const ClaimRecord& record) {
   if (!has_requested_event(request, record)) return false;
-  if (record.phase == ClaimPhase::kReleased) {
-    return request.action == ClaimAction::kRelease ||
-           (request.requests_bound && time.partition_clock < record.fenced_until);
-  }
+  if (record.phase == ClaimPhase::kReleased) return request.action == ClaimAction::kRelease;
   if (record.phase != ClaimPhase::kFinished) return false;
   const bool has_same_result = request.payload
                                    ? !record.result_id.empty() && record.result_hash == compute_hash64(*request.payload)
                                    : record.result_id.empty();
   return request.requests_bound || (request.action == ClaimAction::kFinish && has_same_result);
+}
+
+// `updated_at` remains the time of the release. The claim does not return to its pool, which may be full.
+ClaimEvent make_released_fence_event(ClaimRecord record, Timestamp stamp) {
+  record.fenced_until = stamp + std::min(record.lease.value_or(kMaxReleasedBoundLead), kMaxReleasedBoundLead);
+  record.extended_at = stamp;
+  record.pool.clear();
+  return {ClaimEventType::kCheckpoint, std::move(record)};
 }
 
 }  // namespace
@@ -94,8 +103,13 @@ ClaimDecision decide_claim_change(const ChangeClaimRequest& request, const Claim
                                   const ClaimTable& table, ClaimTime time) {
   if (request.action == ClaimAction::kTake) return decide_take(request, current, table, time);
   if (current == nullptr || !is_holder(request, *current)) return make_lease_loss(request, current);
+  if (current->phase == ClaimPhase::kReleased && request.requests_bound) {
+    // The interval lets a take win against a writer that never stops.
+    const bool is_bound_due = time.partition_clock >= current->fenced_until + kMinFreeInterval;
+    return {.stores_event = is_bound_due && !table.has_pending_take(current->id)};
+  }
   if (current->phase != ClaimPhase::kTaken)
-    return is_satisfied(request, *current, time) ? ClaimDecision() : make_lease_loss(request, current);
+    return is_satisfied(request, *current) ? ClaimDecision() : make_lease_loss(request, current);
   if (request.requests_bound && !request.lease && !current->lease) {
     return make_failure(make_error(ErrorCode::kInvalidArgument, "claim {:?} has no lease, so it cannot fence a writer",
                                    request.claim_id));
@@ -129,6 +143,8 @@ ClaimEvent make_take_event(const ChangeClaimRequest& request, const ClaimRecord*
 }
 
 ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecord& current, ClaimTime time) {
+  if (current.phase == ClaimPhase::kReleased && request.requests_bound)
+    return make_released_fence_event(current, time.partition_clock);
   STORYLOG_CHECK(request.action != ClaimAction::kTake && current.phase == ClaimPhase::kTaken);
   ClaimRecord record = current;
   record.updated_at = time.partition_clock;
@@ -150,9 +166,6 @@ ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecor
     }
     return {ClaimEventType::kRenewal, std::move(record)};
   }
-  record.lease.reset();
-  record.lease_start = {};
-  record.lease_clock = {};
   record.is_kept_alive = false;
   record.result_kind = request.result_kind.value_or("");
   if (request.action == ClaimAction::kRelease) {
@@ -160,6 +173,9 @@ ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecor
     return {ClaimEventType::kRelease, std::move(record)};
   }
   record.phase = ClaimPhase::kFinished;
+  record.lease.reset();
+  record.lease_start = {};
+  record.lease_clock = {};
   record.finished_at = time.partition_clock;
   if (request.payload) {
     record.result_id = format_finish_id(record.id);
@@ -172,6 +188,13 @@ ClaimEvent make_confirmation_event(ClaimRecord pending, ClaimTime time) {
   pending.updated_at = time.partition_clock;
   start_lease(pending, time);
   return {ClaimEventType::kRenewal, std::move(pending)};
+}
+
+ReportedClaim report_claim(const ClaimRecord& record, ClaimTime time, ClaimAction action) {
+  ReportedClaim claim{record, get_claim_state(record, time)};
+  // A caller that finds its name in the reply to a take concludes that it holds the claim.
+  if (action == ClaimAction::kTake && record.phase == ClaimPhase::kReleased) claim.record.owner.clear();
+  return claim;
 }
 
 // A finished claim cannot be won until the story expires its finish.

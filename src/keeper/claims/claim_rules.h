@@ -32,6 +32,8 @@ ClaimEvent make_update_event(const ChangeClaimRequest& request, const ClaimRecor
 // Returns the renewal that confirms a pending take, and starts its lease.
 ClaimEvent make_confirmation_event(ClaimRecord pending, ClaimTime time);
 
+// Returns the claim as the reply to a call with `action` has it.
+ReportedClaim report_claim(const ClaimRecord& record, ClaimTime time, ClaimAction action);
 // Returns the bound for the writers of `record` after an applied request for one. `retention` is the story's, or less.
 Timestamp get_stamp_bound(const ClaimRecord& record, Timestamp partition_clock, Duration retention);
 

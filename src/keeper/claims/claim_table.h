@@ -50,6 +50,7 @@ class ClaimTable {
   // A pending take counts for `pool`, which may be empty, and protects its claim's entry from revocation.
   void add_pending_take(const std::string& claim_id, const std::string& pool);
   void remove_pending_take(const std::string& claim_id) { pending_pools_.erase(claim_id); }
+  bool has_pending_take(std::string_view claim_id) const { return pending_pools_.contains(claim_id); }
 
   // These pointers are valid until the next change.
   const ClaimRecord* find_record(std::string_view claim_id) const;

@@ -48,6 +48,16 @@ def test_released_claim_is_held_until_its_bound(story):
         writer.append("")
     assert claim.release().state == "held"
     assert not story.claim("launch", "successor")
+    for status in (story.claim("launch", "agent"), *story.list_claims()):
+        assert (status.state, status.owner) == ("held", None)
+
+
+def test_writer_of_a_released_claim_stores_its_events_until_a_takeover(story, spool_directory):
+    claim = story.claim("launch", "agent", lease=600)
+    assert claim.release().state == "free"
+    with story.writer(claim=claim, spool_directory=spool_directory) as writer:
+        writer.append("crash", kind="probe").result()
+    assert list_payloads(story) == [b"crash"]
 
 
 @pytest.mark.parametrize(("lease", "message"), [(None, "has no lease"), (600, "takes no timestamp")])

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 import storylog
+from support.waiting import wait_until
 
 mcp = pytest.importorskip("mcp", reason="`make test-extras` provides the MCP library")
 
@@ -207,6 +208,17 @@ def test_claims_in_a_pool_and_keeps_the_lease_alive(run_session, story):
 
     run_session(use_session)
     assert [event.payload for event in story.replay(kinds="result").events] == [b"1"]
+
+
+def test_repeated_claim_keeps_the_lease_of_an_earlier_win_alive(run_session, story):
+    story.claim("launch", "agent", lease=600)
+
+    async def use_session(session):
+        call = {"story": story.path, "operation_id": "launch", "owner": "agent", "lease": 600, "keep_alive": True}
+        assert not (await call_tool(session, "claim", **call))["won"]
+        await asyncio.to_thread(wait_until, lambda: story.replay(kinds="claim-renewal").events)
+
+    run_session(use_session)
 
 
 @pytest.mark.parametrize("generation", [-1, 2**64])

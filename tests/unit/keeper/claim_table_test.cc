@@ -176,8 +176,34 @@ TEST_F(ClaimTableTest, ReleasedClaimStaysHeldUntilItsFence) {
   EXPECT_EQ(run_call({.action = kRenew, .requests_bound = true}), kApplied);
   EXPECT_EQ(get_stamp_bound(*find_record("job"), time_.partition_clock, Duration::max()), expected_bound);
   advance_time(1s);
-  EXPECT_EQ(run_call({.action = kRenew, .requests_bound = true}), kFailed);
+  EXPECT_EQ(run_call({.action = kRenew, .requests_bound = true}), kApplied);
+  EXPECT_EQ(get_stamp_bound(*find_record("job"), time_.partition_clock, Duration::max()), expected_bound);
   EXPECT_EQ(run_call({.owner = "second"}), kApplied);
+  EXPECT_EQ(run_call({.action = kRenew, .requests_bound = true}), kFailed);
+}
+
+TEST_F(ClaimTableTest, ReleasedClaimGivesNewBoundsUntilItIsWon) {
+  ASSERT_EQ(take_in_pool("job", 2s), kApplied);
+  ASSERT_EQ(run_call({.action = kRelease}), kApplied);
+  advance_time(1h);
+  const Timestamp expected_bound = time_.partition_clock + 2s;
+  ASSERT_EQ(run_call({.action = kRenew, .requests_bound = true}), kApplied);
+  EXPECT_EQ(get_stamp_bound(*find_record("job"), time_.partition_clock, Duration::max()), expected_bound);
+  EXPECT_EQ(run_call({.owner = "second"}), kTaken);
+  EXPECT_EQ(run_call({.action = kRenew}), kFailed);
+  for (const char* claim_id : {"a", "b"}) EXPECT_EQ(take_in_pool(claim_id), kApplied);
+  advance_time(1h);
+  table_.add_pending_take("job", "");
+  ASSERT_EQ(run_call({.action = kRenew, .requests_bound = true}), kApplied);
+  EXPECT_EQ(get_state("job"), kFree);
+}
+
+TEST_F(ClaimTableTest, ReplyToATakeNamesNoOwnerOfAReleasedClaim) {
+  ASSERT_EQ(run_call({.lease = 1h}), kApplied);
+  ASSERT_EQ(run_call({.action = kRenew, .requests_bound = true}), kApplied);
+  EXPECT_EQ(report_claim(*find_record("job"), time_, kTake).record.owner, "first");
+  ASSERT_EQ(run_call({.action = kRelease}), kApplied);
+  EXPECT_EQ(report_claim(*find_record("job"), time_, kTake).record.owner, "");
 }
 
 TEST_F(ClaimTableTest, ShorterLeaseDoesNotLowerTheFence) {
