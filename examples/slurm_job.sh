@@ -1,5 +1,5 @@
 #!/bin/sh
-# A Slurm array job in which each task runs one trial at most once at a time, and until it has succeeded.
+# A Slurm array job in which each task runs one trial, unless another job holds its claim or has finished it.
 # Usage: sbatch --array=0-8 slurm_job.sh STORY COMMAND...
 # docs/user/slurm.md explains it.
 #SBATCH --requeue

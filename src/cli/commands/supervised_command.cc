@@ -1,14 +1,14 @@
 #include "cli/commands/supervised_command.h"
 
 #include <fcntl.h>
-#include <spawn.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
-#include <chrono>
 #include <system_error>
 
 #include "core/format.h"
@@ -18,14 +18,24 @@ namespace {
 
 constexpr int kStopSignal = SIGURG;  // It is ignored by default, so a late one is harmless.
 constexpr int kSignalStatusBase = 128;
-constexpr std::array kAwaitedSignals = {SIGTERM, SIGINT,  SIGHUP,  SIGQUIT,    SIGUSR1,
-                                        SIGUSR2, SIGTSTP, SIGCHLD, kStopSignal};
 
-sigset_t make_awaited_set() {
+std::atomic<bool> is_stop_requested = false;
+
+sigset_t make_signal_set(std::initializer_list<int> numbers) {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int signal : kAwaitedSignals) ::sigaddset(&signals, signal);
+  for (const int signal : numbers) ::sigaddset(&signals, signal);
   return signals;
+}
+
+sigset_t make_awaited_set() {
+  return make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGUSR1, SIGUSR2, SIGTSTP, SIGCHLD, kStopSignal});
+}
+
+bool is_ignored(int signal) {
+  struct sigaction action {};
+  ::sigaction(signal, nullptr, &action);
+  return action.sa_handler == SIG_IGN;
 }
 
 Error make_start_error(const std::string& program, int error_number) {
@@ -33,106 +43,114 @@ Error make_start_error(const std::string& program, int error_number) {
                     std::generic_category().message(error_number));
 }
 
-// Runs in the forked child of a process with threads, so it makes only async-signal-safe calls.
-[[noreturn]] void run_watchdog(const std::array<int, 2>& pipe_descriptors) {
-  sigset_t signals;
-  ::sigfillset(&signals);
-  ::pthread_sigmask(SIG_SETMASK, &signals, nullptr);
-  ::setpgid(0, 0);
-  ::close(pipe_descriptors[1]);
-  for (char byte = 0; ::read(pipe_descriptors[0], &byte, 1) < 0 && errno == EINTR;) {
-  }
-  ::kill(-::getpid(), SIGKILL);
-  ::_exit(1);
-}
-
-std::vector<char*> list_pointers(std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (std::string& text : strings) pointers.push_back(text.data());
-  pointers.push_back(nullptr);
-  return pointers;
-}
-
-void add_inherited_variables(std::vector<std::string>& variables) {
-  const std::vector<std::string> overrides = variables;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    const auto has_same_name = [&](const std::string& other) {
-      return variable.starts_with(other.substr(0, other.find('=') + 1));
-    };
-    if (std::ranges::none_of(overrides, has_same_name)) variables.emplace_back(variable);
-  }
-}
-
 }  // namespace
 
 SupervisedCommand::~SupervisedCommand() {
-  if (pipe_descriptor_ >= 0) ::close(pipe_descriptor_);
-  if (group_id_ > 0) ::waitpid(group_id_, nullptr, 0);
-  if (previous_mask_) ::pthread_sigmask(SIG_SETMASK, &*previous_mask_, nullptr);
+  for (const int descriptor : descriptors_) ::close(descriptor);
+  if (watchdog_id_ > 0) ::waitpid(watchdog_id_, nullptr, 0);
 }
 
-Result<void> SupervisedCommand::start_command(std::vector<std::string> arguments, std::vector<std::string> variables) {
-  const sigset_t awaited_signals = make_awaited_set();
-  ::pthread_sigmask(SIG_BLOCK, &awaited_signals, &previous_mask_.emplace());
+Result<void> SupervisedCommand::start_watchdog(const JobOptions& options) {
+  program_ = options.arguments.front();
+  kill_delay_ = options.kill_delay;
   std::ignore = std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, the exit status would be discarded.
-  std::array<int, 2> pipe_descriptors{};
-  if (::pipe2(pipe_descriptors.data(), O_CLOEXEC) != 0) return make_start_error(arguments.front(), errno);
-  pipe_descriptor_ = pipe_descriptors[1];
-  group_id_ = ::fork();
-  if (group_id_ == 0) run_watchdog(pipe_descriptors);
-  const int fork_error = errno;
-  ::close(pipe_descriptors[0]);
-  if (group_id_ < 0) return make_start_error(arguments.front(), fork_error);
-  ::setpgid(group_id_, group_id_);
-
-  sigset_t default_signals;
-  ::sigemptyset(&default_signals);
-  ::sigaddset(&default_signals, SIGPIPE);
-  posix_spawnattr_t attributes;
-  ::posix_spawnattr_init(&attributes);
-  ::posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETPGROUP | POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF);
-  ::posix_spawnattr_setpgroup(&attributes, group_id_);
-  ::posix_spawnattr_setsigmask(&attributes, &*previous_mask_);
-  ::posix_spawnattr_setsigdefault(&attributes, &default_signals);
-  add_inherited_variables(variables);
-  const int error_number = ::posix_spawnp(&command_id_, arguments.front().c_str(), nullptr, &attributes,
-                                          list_pointers(arguments).data(), list_pointers(variables).data());
-  ::posix_spawnattr_destroy(&attributes);
-  if (error_number != 0) return make_start_error(arguments.front(), error_number);
+  Result<ProcessTree> tree = ProcessTree::create_tree(options.kill_delay, ::getpgrp());
+  if (!tree) return tree.error();
+  tree_ = *std::move(tree);
+  std::array<int, 2> sockets{};
+  std::array<std::array<int, 2>, 2> pipes{};
+  if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0 ||
+      ::pipe2(pipes[0].data(), O_CLOEXEC) != 0 || ::pipe2(pipes[1].data(), O_CLOEXEC) != 0)
+    return make_start_error(program_, errno);
+  watchdog_id_ = ::fork();
+  if (watchdog_id_ < 0) return make_start_error(program_, errno);
+  if (watchdog_id_ == 0) {
+    ::close(sockets[0]);
+    run_watchdog(options, sockets[1], {pipes[0][0], pipes[1][0]});
+  }
+  for (const int descriptor : {sockets[1], pipes[0][0], pipes[1][0]}) ::close(descriptor);
+  tree_->set_watchdog(watchdog_id_);
+  socket_ = sockets[0];
+  const sigset_t awaited_signals = make_awaited_set();
+  signal_descriptor_ = ::signalfd(-1, &awaited_signals, SFD_CLOEXEC | SFD_NONBLOCK);
+  descriptors_ = {socket_, pipes[0][1], pipes[1][1], signal_descriptor_};
+  if (signal_descriptor_ < 0) return make_start_error(program_, errno);
+  const sigset_t stop_signal = make_signal_set({kStopSignal});
+  ::pthread_sigmask(SIG_BLOCK, &stop_signal, &previous_mask_);
   return {};
 }
 
-void SupervisedCommand::request_stop() { ::kill(::getpid(), kStopSignal); }
-
-int SupervisedCommand::wait_for_exit(Duration kill_delay) const {
-  using Clock = std::chrono::steady_clock;
-  constexpr timespec kPollInterval{.tv_nsec = 50'000'000};
+Result<void> SupervisedCommand::start_command(uint64_t generation) {
   const sigset_t awaited_signals = make_awaited_set();
-  std::optional<Clock::time_point> stop_time;
-  int status = 0;
-  while (::waitpid(command_id_, &status, WNOHANG) == 0) {
-    siginfo_t details{};
-    const int signal = ::sigtimedwait(&awaited_signals, &details, stop_time ? &kPollInterval : nullptr);
-    if (signal == kStopSignal && details.si_pid == ::getpid() && !stop_time) {
-      stop_time = Clock::now();
-      ::kill(-group_id_, SIGTERM);
-      ::kill(-group_id_, SIGCONT);
-    } else if (signal == SIGTSTP) {
-      // The command must not run while no lease is renewed, and it could ignore SIGTSTP. The watchdog stays awake.
-      ::kill(-group_id_, SIGSTOP);
-      ::kill(group_id_, SIGCONT);
-      ::kill(::getpid(), SIGSTOP);
-      ::kill(-group_id_, SIGCONT);
-    } else if (signal > 0 && signal != SIGCHLD && signal != kStopSignal) {
-      ::kill(-group_id_, signal);
-      // A stopped process handles no signal until it is continued.
-      if (signal != SIGUSR1 && signal != SIGUSR2) ::kill(-group_id_, SIGCONT);
-    }
-    if (stop_time && Clock::now() - *stop_time >= kill_delay) ::kill(-group_id_, SIGKILL);
+  ::pthread_sigmask(SIG_BLOCK, &awaited_signals, nullptr);
+  WatchdogReport report;
+  if (::send(socket_, &generation, sizeof(generation), MSG_NOSIGNAL) < 0) return make_start_error(program_, errno);
+  // Without a report the watchdog has died, perhaps after the start. wait_for_exit handles that.
+  ::recv(socket_, &report, sizeof(report), 0);
+  if (report.start_error != 0) return make_start_error(program_, report.start_error);
+  command_id_ = report.command_id;
+  return {};
+}
+
+void SupervisedCommand::request_stop() {
+  is_stop_requested = true;
+  ::kill(::getpid(), kStopSignal);
+}
+
+void SupervisedCommand::unblock_signals() { ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+
+CommandExit SupervisedCommand::wait_for_exit() {
+  ProcessTree& tree = tree_.value();
+  while (true) {
+    const int signal = wait_for_signal(signal_descriptor_, exit_ ? -1 : socket_, tree.is_terminating());
+    handle_signal(signal);
+    // A scheduler may signal the command too, so all signals are handled before its exit.
+    if (signal == 0 && !exit_) receive_exit();
+    reap_children();
+    if (exit_ && watchdog_id_ == 0 && tree.is_empty()) return *exit_;
+    if (exit_ || is_stop_requested) tree.begin_termination();
+    tree.kill_overdue_members();
   }
-  return WIFSIGNALED(status) ? kSignalStatusBase + WTERMSIG(status) : WEXITSTATUS(status);
+}
+
+void SupervisedCommand::handle_signal(int signal) {
+  if (signal == 0 || signal == SIGCHLD || signal == kStopSignal) return;
+  ProcessTree& tree = tree_.value();
+  if (signal == SIGTSTP) {
+    // The job must not run while no lease is renewed, and it could ignore SIGTSTP.
+    tree.stop_members();
+    ::kill(::getpid(), SIGSTOP);
+    tree.send_signal(SIGCONT);
+  } else if (signal == SIGUSR1 || signal == SIGUSR2) {
+    // They would kill the helpers that have left the command's group to avoid its signals.
+    const pid_t group_id = exit_ || command_id_ == 0 ? -1 : ::getpgid(command_id_);
+    if (group_id > 1 && group_id != ::getpgrp()) ::kill(-group_id, signal);
+  } else {
+    tree.send_signal(signal);
+    if (is_ignored(signal)) {
+      ignored_signal_ = {signal, Clock::now()};
+    } else {
+      interrupting_signal_ = signal;
+    }
+  }
+}
+
+void SupervisedCommand::reap_children() {
+  for (pid_t child_id = 0; (child_id = ::waitpid(-1, nullptr, WNOHANG)) > 0;) {
+    if (child_id != watchdog_id_) continue;
+    watchdog_id_ = 0;
+    tree_.value().set_watchdog(0);
+  }
+}
+
+void SupervisedCommand::receive_exit() {
+  WatchdogReport report{.wait_status = SIGKILL};  // For the case that the watchdog has died.
+  if (::recv(socket_, &report, sizeof(report), MSG_DONTWAIT) < 0 && errno == EAGAIN) return;
+  const int status = report.wait_status;
+  // The command ignores that signal as well, unless it has a handler.
+  if (!interrupting_signal_ && ignored_signal_ && Clock::now() - ignored_signal_->second < kill_delay_)
+    interrupting_signal_ = ignored_signal_->first;
+  exit_ = {WIFSIGNALED(status) ? kSignalStatusBase + WTERMSIG(status) : WEXITSTATUS(status), interrupting_signal_};
 }
 
 }  // namespace storylog::cli

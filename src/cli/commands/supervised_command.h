@@ -2,17 +2,25 @@
 
 #include <sys/types.h>
 
+#include <chrono>
 #include <csignal>
 #include <optional>
 #include <string>
 #include <vector>
 
-#include "storylog/result.h"
-#include "storylog/timestamp.h"
+#include "cli/commands/job_watchdog.h"
+#include "cli/commands/process_tree.h"
 
 namespace storylog::cli {
 
-// Runs a command in a process group of its own, which ends with this object or this process, even after SIGKILL.
+struct CommandExit {
+  int status = 0;  // The command's, or 128 plus the number of the signal that ended it.
+  // The terminating signal that this process had received by then, so that the command may have left its work undone.
+  std::optional<int> interrupting_signal;
+};
+
+// Runs a command below a watchdog (see job_watchdog.h). Every process that the command starts ends with it, and with
+// this process, even after SIGKILL. It gets SIGTERM, and SIGKILL after the kill delay.
 class SupervisedCommand {
  public:
   SupervisedCommand() = default;
@@ -20,22 +28,38 @@ class SupervisedCommand {
   SupervisedCommand& operator=(const SupervisedCommand&) = delete;
   ~SupervisedCommand();
 
-  // `variables` have the form NAME=VALUE, and override those of this process. Requires that every other thread blocks
-  // all signals.
-  Result<void> start_command(std::vector<std::string> arguments, std::vector<std::string> variables);
-  // Makes wait_for_exit send SIGTERM to the group, and then SIGKILL. Thread-safe. Requires that the command has
-  // started.
+  // Requires that this process has had no other thread. Later threads must block all signals.
+  Result<void> start_watchdog(const JobOptions& options);
+  // From here on, the signals that wait_for_exit forwards do not end this process.
+  Result<void> start_command(uint64_t generation);
+  // Makes wait_for_exit end the job. Thread-safe. Requires that the watchdog has started.
   static void request_stop();
-  // Forwards this process's terminating and user-defined signals to the group until the command exits. SIGTSTP stops
-  // the group for as long as this process. Returns the command's exit status, or 128 plus the number of the signal that
-  // ended it.
-  int wait_for_exit(Duration kill_delay) const;
+  // Forwards this process's terminating and user-defined signals until no process of the job is left. SIGTSTP stops
+  // the job for as long as this process.
+  CommandExit wait_for_exit();
+  // Lets pending and later signals take their effect on this process.
+  void unblock_signals();
 
  private:
-  pid_t group_id_ = 0;  // That of the watchdog, a child that kills the group when `pipe_descriptor_` is closed.
+  using Clock = std::chrono::steady_clock;
+
+  void handle_signal(int signal);
+  void reap_children();
+  void receive_exit();
+
+  std::string program_;
+  Duration kill_delay_{};
+  std::optional<ProcessTree> tree_;
+  pid_t watchdog_id_ = 0;  // Until it is reaped. Also the id of the command's first process group.
   pid_t command_id_ = 0;
-  int pipe_descriptor_ = -1;
-  std::optional<sigset_t> previous_mask_;
+  int socket_ = -1;
+  int signal_descriptor_ = -1;
+  std::vector<int> descriptors_;
+  sigset_t previous_mask_{};
+  std::optional<int> interrupting_signal_;
+  // The last terminating signal that this process was started to ignore, as by nohup, and its time.
+  std::optional<std::pair<int, Clock::time_point>> ignored_signal_;
+  std::optional<CommandExit> exit_;
 };
 
 }  // namespace storylog::cli

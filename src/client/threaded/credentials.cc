@@ -31,12 +31,16 @@ Result<std::shared_ptr<TokenSource>> find_token_source(Credentials credentials) 
 }  // namespace
 
 Result<NetworkDecorator> load_credentials(const Credentials& credentials) {
-  const TlsOptions options{
+  TlsOptions options{
       .ca_file = credentials.ca_file.empty() ? get_environment_variable("STORYLOG_CA_FILE") : credentials.ca_file,
       .certificate_file = credentials.certificate_file,
       .key_file = credentials.key_file};
   const Result<std::shared_ptr<TokenSource>> token_source = find_token_source(credentials);
   if (!token_source) return token_source.error();
+  if (!*token_source && options.certificate_file.empty() && options.key_file.empty()) {
+    options.certificate_file = get_environment_variable("STORYLOG_CERTIFICATE_FILE");
+    options.key_file = get_environment_variable("STORYLOG_KEY_FILE");
+  }
   if (*token_source && options.ca_file.empty()) {
     return Error{ErrorCode::kInvalidArgument,
                  "a token is sent only over TLS; set STORYLOG_CA_FILE or give a CA file, or omit the token"};

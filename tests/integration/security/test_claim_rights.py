@@ -1,10 +1,13 @@
 """A claim needs the read and the write right through every interface, and no append can store its events."""
 
 import json
+import os
+import subprocess
 
 import pytest
 
 import storylog
+from support.cli import BUILD_DIRECTORY
 from support.http_client import HttpClient, make_story_url
 from support.waiting import wait_until
 
@@ -102,3 +105,27 @@ def test_updating_a_claim_needs_both_rights_and_listing_needs_read(secure_cluste
     for token, command in [(reader, finish), (writer, finish), (writer, ("claims", "list", path, "launch"))]:
         assert secure_cluster.run_command(token, *command, expected_status=1).record["error"] == "PERMISSION_DENIED"
     assert secure_cluster.run_command(reader, "claims", "list", path, "launch").record["state"] == "held"
+
+
+@pytest.mark.parametrize("kind", ["token_file", "token_pipe", "certificate"])
+def test_command_of_run_connects_with_its_credentials(secure_cluster, chronicle, tmp_path, kind):
+    (tmp_path / "token").write_text(secure_cluster.admin_token)
+    options = {
+        "token_file": ["--token-file=token"],
+        "token_pipe": ["--token-file=/dev/stdin"],
+        "certificate": [
+            f"--certificate-file={secure_cluster.certificate_file}",
+            f"--key-file={secure_cluster.key_file}",
+        ],
+    }[kind]
+    program = BUILD_DIRECTORY / "bin/storylog"
+    command = [program, "run", f"{chronicle}/story", "launch", f"--endpoint={secure_cluster.local.endpoint}", *options]
+    command += [
+        f"--ca-file={secure_cluster.ca_file}",
+        "--",
+        "sh",
+        "-c",
+        f"cd / && {program} append {chronicle}/story 1",
+    ]
+    environment = os.environ | {"STORYLOG_TOKEN": "invalid"}
+    subprocess.run(command, cwd=tmp_path, env=environment, input=secure_cluster.admin_token, text=True, check=True)

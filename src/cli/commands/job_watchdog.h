@@ -1,0 +1,46 @@
+// The watchdog is the child of `storylog run` that starts the command, adopts its orphans, and ends them all if `run`
+// dies. It exits once it has no descendant.
+//
+// On its socket, it receives the claim's generation, and sends a WatchdogReport after the start and after the exit of
+// the command.
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <csignal>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "storylog/client.h"
+
+namespace storylog::cli {
+
+// The functions run in the watchdog, and get the claim's generation.
+struct JobOptions {
+  std::vector<std::string> arguments;
+  Duration kill_delay{};
+  // They have the form NAME=VALUE, and override those of this process.
+  std::function<std::vector<std::string>(uint64_t)> list_variables;
+  // After the death of `run`, the lease must last for as long as the job.
+  std::function<Result<KeepAlive>(uint64_t)> keep_lease;
+};
+
+struct WatchdogReport {
+  pid_t command_id = 0;
+  int start_error = 0;  // An errno value.
+  int wait_status = 0;
+};
+
+// The read ends of two pipes, whose write ends only `run` and the watchdog hold.
+using KillPipes = std::array<int, 2>;
+
+// Requires a newly forked process that has had no other thread.
+[[noreturn]] void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes);
+
+// Returns the next signal of a signalfd, or 0. Waits until there is one or `socket` is readable,
+// but only briefly with `is_polling`.
+int wait_for_signal(int signal_descriptor, int socket, bool is_polling);
+
+}  // namespace storylog::cli

@@ -1,0 +1,173 @@
+"""`storylog run` controls every process that its command starts."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.cli import BUILD_DIRECTORY
+from support.waiting import wait_until
+
+PROGRAM = BUILD_DIRECTORY / "bin/storylog"
+# After SIGTERM, it exits with status 0 once the file exists.
+WORKER_SOURCE = """
+import os, signal, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print(os.getpid(), flush=True)
+signal.sigwait([signal.SIGTERM])
+print("terminated", flush=True)
+while not os.path.exists(sys.argv[1]):
+    time.sleep(0.01)
+print("saved", flush=True)
+"""
+WRAPPERS = {
+    "timeout": ["timeout", "1h"],
+    "script": ["sh", "-c", '"$@"; echo unexpected', "sh"],
+    "timeout_in_script": ["sh", "-c", 'timeout 1h "$@"; echo unexpected', "sh"],
+    "setsid": ["setsid"],
+    "daemon": ["sh", "-c", '(setsid "$@" &); sleep 600', "sh"],
+}
+
+
+def read_state(process_id):
+    try:
+        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0]
+    except (FileNotFoundError, ProcessLookupError):
+        return "Z"
+
+
+def find_watchdog(job):
+    (process_id,) = Path(f"/proc/{job.pid}/task/{job.pid}/children").read_text().split()
+    return int(process_id)
+
+
+def take_over(story, job):
+    job.send_signal(signal.SIGSTOP)
+    wait_until(lambda: story.claim("launch", "successor"))
+    job.send_signal(signal.SIGCONT)
+
+
+@pytest.fixture
+def exit_path(tmp_path):
+    return tmp_path / "exit"
+
+
+@pytest.fixture
+def start_job(shared_cluster, story, exit_path):
+    """Returns the process of `run`, and the id of the worker."""
+    with contextlib.ExitStack() as stack:
+
+        def kill_worker(descriptor):
+            with contextlib.suppress(ProcessLookupError):
+                signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+            os.close(descriptor)
+
+        def start(wrapper=(), kill_after="1h", lease="1h", prefix=()):
+            command = [*prefix, PROGRAM, "run", story.path, "launch", f"--endpoint={shared_cluster.endpoint}"]
+            command += [f"--lease={lease}", f"--kill-after={kill_after}", "--", *wrapper]
+            command += [sys.executable, "-c", WORKER_SOURCE, exit_path]
+            job = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
+            stack.callback(job.kill)
+            worker_id = int(job.stdout.readline())
+            stack.callback(kill_worker, os.pidfd_open(worker_id))
+            return job, worker_id
+
+        yield start
+
+
+@pytest.mark.parametrize("wrapper", WRAPPERS)
+@pytest.mark.parametrize("cause", ["signal", "takeover", "kill"])
+def test_every_process_gets_sigterm_and_time_to_exit(story, start_job, exit_path, wrapper, cause):
+    job, worker_id = start_job(WRAPPERS[wrapper], lease="1s")
+    {"signal": job.terminate, "takeover": lambda: take_over(story, job), "kill": job.kill}[cause]()
+    assert job.stdout.readline() == "terminated\n"
+    if cause != "takeover":  # The lease is renewed for as long as the worker runs.
+        renewal_count = len(story.replay(kinds="claim-renewal").events)
+        wait_until(lambda: len(story.replay(kinds="claim-renewal").events) >= renewal_count + 2)
+    exit_path.touch()
+    assert job.stdout.readline() == "saved\n"
+    job.wait()
+    wait_until(lambda: read_state(worker_id) == "Z")
+    expected_state = {"signal": "free", "takeover": "held", "kill": "expired"}[cause]
+    wait_until(lambda: story.list_claims()[0].state == expected_state)
+
+
+@pytest.mark.parametrize("cause", ["takeover", "kill", "kill_of_watchdog"])
+def test_process_that_outlasts_the_delay_is_killed(story, start_job, cause):
+    job, worker_id = start_job(WRAPPERS["daemon"], kill_after="100ms", lease="1s")
+    if cause == "takeover":
+        take_over(story, job)
+    else:
+        os.kill(job.pid if cause == "kill" else find_watchdog(job), signal.SIGKILL)
+    assert job.wait() == {"takeover": 4, "kill": -signal.SIGKILL, "kill_of_watchdog": 128 + signal.SIGKILL}[cause]
+    wait_until(lambda: read_state(worker_id) == "Z")
+
+
+def test_claim_is_finished_after_the_processes_that_the_command_leaves(story, start_job, exit_path, tmp_path):
+    script = f'setsid "$@" & while [ ! -e {tmp_path}/done ]; do sleep 0.01; done'
+    job, _ = start_job(["sh", "-c", script, "sh"])
+    (tmp_path / "done").touch()
+    assert job.stdout.readline() == "terminated\n"
+    assert story.list_claims()[0].state == "held"
+    exit_path.touch()
+    assert (job.stdout.read(), job.wait(), story.list_claims()[0].state) == ("saved\n", 0, "finished")
+
+
+def test_watchdog_does_not_have_the_name_of_run(start_job):
+    job, _ = start_job()
+    for name in ("comm", "cmdline"):
+        assert Path(f"/proc/{find_watchdog(job)}/{name}").read_text().strip("\0\n") == "job-watchdog"
+
+
+@pytest.mark.parametrize("wrapper", ["timeout", "script", "setsid"])
+def test_job_ends_if_run_and_its_watchdog_are_killed(start_job, wrapper):
+    job, worker_id = start_job(WRAPPERS[wrapper])
+    watchdog_id = find_watchdog(job)
+    job.send_signal(signal.SIGSTOP)
+    os.kill(watchdog_id, signal.SIGKILL)
+    job.kill()
+    wait_until(lambda: read_state(worker_id) == "Z")
+
+
+def test_sigtstp_stops_every_process(start_job):
+    job, worker_id = start_job(WRAPPERS["daemon"])
+    job.send_signal(signal.SIGTSTP)
+    wait_until(lambda: read_state(worker_id) == read_state(job.pid) == "T")
+    job.send_signal(signal.SIGCONT)
+    wait_until(lambda: read_state(worker_id) == "S")
+
+
+def test_preempted_command_that_exits_with_0_is_released(story, start_job, exit_path):
+    exit_path.touch()
+    job, _ = start_job()
+    job.terminate()
+    assert (job.wait(), story.list_claims()[0].state) == (0, "free")
+    assert [event.json()["signal"] for event in story.replay(kinds="exit").events] == [signal.SIGTERM]
+
+
+def test_hangup_under_nohup_does_not_release_a_successful_command(story, start_job, exit_path):
+    exit_path.touch()
+    job, worker_id = start_job(kill_after="0s", prefix=["nohup"])
+    job.send_signal(signal.SIGHUP)
+    os.kill(worker_id, signal.SIGTERM)
+    assert (job.wait(), story.list_claims()[0].state) == (0, "finished")
+
+
+def test_earlier_child_of_the_shell_is_no_part_of_the_job(start_job, exit_path, tmp_path):
+    exit_path.touch()
+    job, _ = start_job(prefix=["sh", "-c", f'sleep 600 >&- & echo $! > {tmp_path}/id; exec "$@"', "sh"])
+    child_id = int((tmp_path / "id").read_text())
+    job.terminate()
+    assert job.wait() == 0
+    assert read_state(child_id) != "Z"
+    os.kill(child_id, signal.SIGKILL)
+
+
+def test_default_owner_has_more_than_the_host_and_process_id(story, start_job):
+    job, _ = start_job()
+    _host, process_id, suffix = story.list_claims()[0].owner.rsplit(":", 2)
+    assert (int(process_id), len(suffix)) == (job.pid, 16)
