@@ -14,7 +14,8 @@ import re
 import sys
 import types
 import uuid
-from collections.abc import Collection, Iterable, Set
+import weakref
+from collections.abc import Collection, Iterable
 from datetime import timedelta
 from typing import Any
 
@@ -23,6 +24,7 @@ from . import _native
 _TEXT_TYPES = (uuid.UUID, decimal.Decimal, fractions.Fraction, ipaddress.IPv4Address, ipaddress.IPv6Address)
 # Base classes of libraries that this package does not import.
 _TEXT_TYPE_NAMES = {("numpy", "dtype"), ("numpy", "longdouble"), ("torch", "device"), ("torch", "dtype")}
+_SET_ITERATOR_TYPE = type(iter(frozenset[object]()))
 # The form that src/json/json_normalizer.h specifies.
 _NON_FINITE_NUMBER = re.compile(rb'(?<!\\)"(NaN|-?Infinity)"\t(?!\s*:)')
 _SECONDS_PER_NUMPY_UNIT = {"W": 604800, "D": 86400, "h": 3600, "m": 60} | {
@@ -154,17 +156,21 @@ def _convert_standard_value(value: object) -> object:
         return {"real": value.real, "imag": value.imag}
     if isinstance(value, BaseException):
         return f"{type(value).__name__}: {value}"
-    if isinstance(value, Set):
-        return sorted(value, key=_get_sort_key)  # The order of iteration differs between processes.
     if isinstance(value, Collection):
-        return list(value)
+        elements = iter(value)
+        # The order of a hash set differs between processes. Any other set, such as dict.keys(), has its own order.
+        is_hash_set = isinstance(elements, _SET_ITERATOR_TYPE) or isinstance(value, weakref.WeakSet)
+        return sorted(elements, key=_get_sort_key) if is_hash_set else list(elements)
     if type(value).__name__ == "NAType":  # pandas.NA
         return None
     raise TypeError(f"payload contains a value of type {type(value).__name__}, which has no JSON form")
 
 
 def _get_sort_key(element: object) -> tuple[float, str]:
-    return element if isinstance(element, int | float) and element == element else 0, encode_json(element)
+    number = (
+        element.tolist() if hasattr(element, "tolist") else element
+    )  # Equal sets of NumPy and Python numbers match.
+    return number if isinstance(number, int | float) and number == number else 0, encode_json(element)
 
 
 _encode_json_bytes = _native.create_json_encoder(_convert_value, _convert_dict, _list_items, _encode_text, False)

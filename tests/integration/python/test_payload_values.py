@@ -22,6 +22,15 @@ class Phase(enum.Enum):
     TRAIN = "train"
 
 
+class OrderedSet(set):
+    def __init__(self, elements):
+        super().__init__(elements)
+        self.elements = elements
+
+    def __iter__(self):
+        return iter(self.elements)
+
+
 @dataclasses.dataclass
 class Configuration:
     checkpoint: Path
@@ -41,6 +50,8 @@ class Configuration:
         (collections.Counter([float("nan"), float("nan")]), [["NaN", 1], ["NaN", 1]]),
         ({chr(0xD83D): 1, chr(0xD83E): 2}, [["\ufffd", 1], ["\ufffd", 2]]),
         ([{1: "a"}, {1: "b"}], [{"1": "a"}, {"1": "b"}]),
+        ([{"b": 1, "a": 2}.keys(), collections.OrderedDict(b=1, a=2).items()], [["b", "a"], [["b", 1], ["a", 2]]]),
+        (OrderedSet([2, 1]), [2, 1]),
         ([{10, 9}, frozenset("cab"), collections.deque([2, 1]), range(2)], [[9, 10], ["a", "b", "c"], [2, 1], [0, 1]]),
         (argparse.Namespace(items=3, activation=math.tanh), {"items": 3, "activation": "math.tanh"}),
         ([uuid.UUID(int=0), decimal.Decimal("0.10")], ["00000000-0000-0000-0000-000000000000", "0.10"]),
@@ -146,3 +157,8 @@ def test_a_conversion_may_empty_the_containers_that_are_being_encoded():
     elements = [Clearer(), [1]]
     payload = {"first": elements, "second": [2]}
     assert encode_payload(payload) == b'{"first":[0],"second":[2]}'
+
+
+def test_equal_sets_of_numpy_and_python_numbers_have_one_order():
+    numpy = pytest.importorskip("numpy")
+    assert encode_payload(set(numpy.array([9, 10]))) == encode_payload({9, 10}) == b"[9,10]"
