@@ -1,8 +1,10 @@
 #include "cli/deferred_interrupt.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <atomic>
+#include <cerrno>
 #include <chrono>
 
 namespace storylog::cli {
@@ -19,12 +21,21 @@ void raise_pending_signal(int) {
   std::raise(pending_signal);
 }
 
+// The remaining output then seldom has to wait for a slow consumer.
+void enlarge_output_pipe() {
+  constexpr int kPipeBytes = 1 << 20;  // The default limit for users.
+  const int saved_errno = errno;
+  if (::fcntl(STDOUT_FILENO, F_GETPIPE_SZ) < kPipeBytes) ::fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kPipeBytes);
+  errno = saved_errno;
+}
+
 void record_signal(int signal_number) {
   const auto now = std::chrono::steady_clock::now();
   if (pending_signal.exchange(signal_number) == 0) {
     earliest_repeat_time = now + kMinRepeatInterval;
     std::signal(SIGALRM, raise_pending_signal);
     ::alarm(kGracePeriodSeconds);
+    enlarge_output_pipe();
   } else if (signal_number == SIGINT && now >= earliest_repeat_time.load()) {
     raise_pending_signal(signal_number);
   }
@@ -49,5 +60,9 @@ DeferredInterrupt::~DeferredInterrupt() {
 }
 
 bool DeferredInterrupt::is_pending() { return pending_signal != 0; }
+
+void DeferredInterrupt::record_progress() {
+  if (is_pending()) ::alarm(kGracePeriodSeconds);
+}
 
 }  // namespace storylog::cli

@@ -7,11 +7,16 @@
 #include <cstdio>
 #include <cstdlib>
 
+#include "cli/deferred_interrupt.h"
 #include "core/format.h"
+#include "core/units.h"
 #include "json/json_forms.h"
 
 namespace storylog::cli {
 namespace {
+
+constexpr size_t kSmallWriteBytes = 4 * kKiB;
+constexpr size_t kLargeWriteBytes = 512 * kKiB;
 
 bool is_terminal(int descriptor) { return ::isatty(descriptor) != 0; }
 
@@ -63,7 +68,14 @@ std::string escape_for_terminal(std::string_view text) {
 Output::Output(bool is_json_requested) : is_json_(is_json_requested || !is_terminal(STDOUT_FILENO)) {}
 
 void Output::write_line(std::string_view line) {
-  std::fwrite(line.data(), 1, line.size(), stdout);
+  // After a signal, the writes are small, so that a slow consumer shows progress. A large one fits the enlarged pipe.
+  while (!line.empty()) {
+    const size_t max_bytes = DeferredInterrupt::is_pending() ? kSmallWriteBytes : kLargeWriteBytes;
+    const std::string_view part = line.substr(0, max_bytes);
+    std::fwrite(part.data(), 1, part.size(), stdout);
+    line.remove_prefix(part.size());
+    DeferredInterrupt::record_progress();
+  }
   std::fputc('\n', stdout);
   exit_on_write_error();
 }

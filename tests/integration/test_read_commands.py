@@ -1,3 +1,4 @@
+import json
 import os
 import pty
 import signal
@@ -85,6 +86,15 @@ def test_interrupted_follow_resumes_at_its_last_cursor(shared_cluster, chronicle
     shared_cluster.run_client_command("append", f"{chronicle}/new", "4")
     with stream_command(shared_cluster, "follow", chronicle, "--cursor", cursor) as process:
         assert read_record(process, "payload")["payload"] == "4"
+
+
+def test_interrupted_follow_ends_with_a_mark_for_a_consumer_that_reads_only_later(shared_cluster, chronicle):
+    shared_cluster.append_events(f"{chronicle}/large", [{"payload": index} for index in range(3000)])
+    with stream_command(shared_cluster, "follow", f"{chronicle}/large") as process:
+        read_record(process, "payload")
+        process.send_signal(signal.SIGINT)
+        assert process.wait() == -signal.SIGINT
+        assert "cursor" in json.loads(process.stdout.read().splitlines()[-1])
 
 
 def test_follow_ends_silently_when_its_output_is_closed(shared_cluster, chronicle):
