@@ -1,7 +1,10 @@
 #pragma once
 
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include <atomic>
-#include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
@@ -21,19 +24,28 @@ class Completion {
   void set_value(T value) {
     std::unique_lock lock(mutex_);
     value_.emplace(std::move(value));
-    is_ready_.store(true, std::memory_order_release);
+    const bool has_waiters = state_.exchange(kReady, std::memory_order_acq_rel) == kAwaited;
     lock.unlock();
-    condition_.notify_all();
+    if (has_waiters) ::syscall(SYS_futex, &state_, FUTEX_WAKE_PRIVATE, INT32_MAX);
     for (const Observer& observer : std::exchange(observers_, {})) observer(get_value());
   }
 
   // Takes no lock, so it is safe after fork.
-  bool is_ready() const { return is_ready_.load(std::memory_order_acquire); }
+  bool is_ready() const { return state_.load(std::memory_order_acquire) == kReady; }
 
-  // Returns is_ready().
+  // Returns is_ready(). Unlike a condition variable, it holds no lock that set_value needs, so a signal handler may
+  // interrupt it and wait for the setting thread.
   bool wait_for(Duration timeout) {
-    std::unique_lock lock(mutex_);
-    return condition_.wait_for(lock, timeout, [this] { return is_ready(); });
+    const auto start_time = std::chrono::steady_clock::now();
+    uint32_t state = kPending;
+    state_.compare_exchange_strong(state, kAwaited);
+    for (Duration rest = timeout; !is_ready() && rest > Duration::zero();
+         rest = timeout - (std::chrono::steady_clock::now() - start_time)) {
+      const auto seconds = std::chrono::floor<std::chrono::seconds>(rest);
+      const timespec interval{.tv_sec = seconds.count(), .tv_nsec = (rest - seconds).count()};
+      ::syscall(SYS_futex, &state_, FUTEX_WAIT_PRIVATE, kAwaited, &interval);
+    }
+    return is_ready();
   }
 
   // Requires is_ready().
@@ -53,9 +65,12 @@ class Completion {
   }
 
  private:
+  static constexpr uint32_t kPending = 0;
+  static constexpr uint32_t kAwaited = 1;
+  static constexpr uint32_t kReady = 2;
+
   std::mutex mutex_;
-  std::condition_variable condition_;
-  std::atomic<bool> is_ready_ = false;
+  std::atomic<uint32_t> state_ = kPending;  // A futex.
   std::optional<T> value_;
   std::vector<Observer> observers_;
 };

@@ -57,6 +57,34 @@ TEST(ProcessExitDeathTest, ExitWaitsForCallbacksWithoutAWriter) {
   EXPECT_EXIT(run_program(true), testing::ExitedWithCode(7), "the callback ran");
 }
 
+// Like the flush of std::exit, each handler waits for the thread that sets the value.
+TEST(ProcessExitDeathTest, HandlerThatInterruptsAWaitDoesNotBlockTheResult) {
+  const auto run_program = [] {
+    static std::atomic<Completion<int>*> completion = nullptr;
+    static std::atomic<bool> is_in_handler = false;
+    ::alarm(60);
+    std::signal(SIGUSR1, [](int) {
+      for (is_in_handler = true; completion != nullptr;) ::sched_yield();  // NOLINT(bugprone-signal-handler)
+    });
+    for (int index = 0; index < 300; ++index) {
+      Completion<int> value;
+      completion = &value;
+      is_in_handler = false;
+      std::atomic<bool> is_waiting = false;
+      const std::jthread setter([waiter = ::pthread_self(), &is_waiting] {
+        while (!is_waiting) ::sched_yield();
+        ::pthread_kill(waiter, SIGUSR1);
+        while (!is_in_handler) ::sched_yield();
+        completion.load()->set_value(1);
+        completion = nullptr;
+      });
+      while (!value.wait_for(0ns)) is_waiting = true;
+    }
+    std::_Exit(7);
+  };
+  EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "");
+}
+
 TEST(ProcessExitDeathTest, HandlerThatCallsExitDoesNotDeadlockWithAnAppend) {
   const auto run_program = [] {
     ::alarm(60);
