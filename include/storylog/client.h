@@ -119,9 +119,13 @@ class AppendFuture {
 class Writer {
  public:
   // Buffers `event`, first blocking while the buffer is full. If earlier events have failed, returns those instead
-  // and does not buffer `event`. Each failed event is returned once, by this function, flush or Client::close.
+  // and does not buffer `event`. Each failed event is returned once, by this function, flush or Client::close. An error
+  // never lists `event` itself.
   Result<AppendFuture, WriterError> append(const NewEvent& event) const;
-  // Buffers `event`, first blocking while the buffer is full. Only `callback` learns of a failure.
+  // Like append, but exceeds a full buffer. The caller then waits with notify_on_capacity.
+  Result<AppendFuture, WriterError> append_without_waiting(const NewEvent& event) const;
+  // Buffers `event`, first blocking while the buffer is full. Only `callback` learns of a failure. After a timeout, an
+  // ordered writer fails all further events until flush or take_failures is called, so that none overtakes a retry.
   void append(const NewEvent& event, AppendCallback callback) const;
   // Buffers failed events again, in order and with their operation ids, without blocking. An error lists those that
   // it did not buffer, after any others that have failed. An event that may have been stored and has expired since

@@ -124,6 +124,10 @@ void bind_writer(py::module_& module) {
              return get_value_or_raise(writer.has_capacity() ? writer.append(event)
                                                              : call_without_gil([&] { return writer.append(event); }));
            })
+      .def("append_without_waiting",
+           [](const Writer& writer, const EventFields& fields) {
+             return get_value_or_raise(writer.append_without_waiting(make_event(fields)));
+           })
       .def("flush", [](const Writer& writer) { return run_blocking_call([&] { return writer.flush(); }); })
       .def("resend", &resend_events)
       .def("check_spool", [](const Writer& writer) { raise_on_error(writer.check_spool()); })

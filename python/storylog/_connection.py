@@ -61,11 +61,16 @@ class Connection:
             credentials.token,
             make_absolute(credentials.token_file or default_token_file),
         )
+        self._fork_count = _fork_count
         self.reconnect = functools.partial(Connection, endpoint, timeout, credentials, flush_on_signal)
         if flush_on_signal:
             _wrap_signal_function()
         _connections.add(self)
         weakref.finalize(self, _close_and_print_failures, self.client, None).atexit = False  # type: ignore[misc]
+
+    def is_inherited(self) -> bool:
+        """Return whether this process is a forked child of the one that connected, whose id it may have."""
+        return self._fork_count != _fork_count
 
     def close(self, timeout: Duration | None) -> None:
         try:
@@ -133,14 +138,17 @@ class _HandlerReset:
                 signal.signal(signal_number, signal.SIG_DFL)
 
 
-def _is_forked_child() -> bool:
-    return multiprocessing.parent_process() is not None and multiprocessing.get_start_method() != "spawn"
+def _is_child() -> bool:
+    return multiprocessing.parent_process() is not None
 
 
-def _flush_in_forked_child() -> None:
-    """Flush a forked multiprocessing child, which joins its threads after its finalizers and then calls os._exit."""
+def _flush_in_child() -> None:
+    """Flush a multiprocessing child, which joins its threads after its finalizers and then may call os._exit.
+
+    A spawned child finalizes the interpreter instead, but no attribute shows reliably how a process was started.
+    """
     global _has_run_finalizer
-    if not _is_forked_child():
+    if not _is_child():
         return
     try:
         _has_run_finalizer = True
@@ -159,7 +167,7 @@ def _wrap_stream_flush() -> None:
 
     def flush_clients_and_streams() -> None:
         if _connections and not _has_run_finalizer and not threading.current_thread().is_alive():
-            _flush_in_forked_child()
+            _flush_in_child()
         flush_streams()
 
     multiprocessing.util._flush_std_streams = flush_clients_and_streams  # type: ignore[attr-defined]
@@ -167,17 +175,24 @@ def _wrap_stream_flush() -> None:
 
 def _flush_if_finalizer_was_skipped() -> None:
     """A signal handler that raises, as an inherited one may on Pool.terminate, skips a child's remaining finalizers."""
-    if _connections and _is_forked_child() and not _has_run_finalizer:
+    if _connections and _is_child() and not _has_run_finalizer:
         _native.flush_clients()
 
 
 def _register_child_finalizer(_: object = None) -> None:
     global _has_run_finalizer
     _has_run_finalizer = False
-    if multiprocessing.parent_process() is not None:
-        multiprocessing.util.Finalize(None, _flush_in_forked_child, exitpriority=-sys.maxsize)
+    if _is_child():
+        multiprocessing.util.Finalize(None, _flush_in_child, exitpriority=-sys.maxsize)
 
 
+def _count_fork() -> None:
+    global _fork_count
+    _fork_count += 1
+
+
+_fork_count = 0
+os.register_at_fork(after_in_child=_count_fork)
 _connections: weakref.WeakSet[Connection] = weakref.WeakSet()
 _has_run_finalizer = False
 atexit.register(_schedule_final_flush)

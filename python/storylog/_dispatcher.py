@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import os
 from collections.abc import Callable
 from typing import Any, Concatenate, ParamSpec
 
@@ -18,7 +17,6 @@ class Dispatcher:
 
     def __init__(self, connection: Connection) -> None:
         self.connection = connection
-        self._process_id = os.getpid()
         self._loop = asyncio.get_running_loop()
         self._queue = _native.CompletionQueue()
         self._tokens = itertools.count()
@@ -40,7 +38,7 @@ class Dispatcher:
         **keywords: _Parameters.kwargs,
     ) -> asyncio.Future[Any]:
         """Cancelling the returned future discards the result, but does not stop the operation."""
-        if os.getpid() != self._process_id or asyncio.get_running_loop() is not self._loop:
+        if self.connection.is_inherited() or asyncio.get_running_loop() is not self._loop:
             raise UnavailableError("the client belongs to another process or event loop; call connect in this one")
         token = next(self._tokens)
         start(self._queue, token, *arguments, **keywords)

@@ -8,7 +8,6 @@ from __future__ import annotations
 import asyncio
 import contextlib
 import sys
-import time
 from collections.abc import Awaitable, Generator, Iterable
 from typing import TYPE_CHECKING, Any, Generic, TypeVar
 
@@ -70,8 +69,6 @@ class EventStream(BufferedStream, Generic[_Item]):
     async def __aenter__(self) -> Self:
         """Start the read, which resolves "now". Otherwise the first step of the iteration does."""
         pending_batch = self._request_batch()
-        # asyncio would log the error of a batch that the block never awaits.
-        pending_batch.add_done_callback(lambda future: future.exception())
         await self._dispatcher.start_operation(self._reader.notify_when_started)
         if pending_batch.done() and self._pending_batch is pending_batch:
             await self._read_batch()
@@ -83,6 +80,8 @@ class EventStream(BufferedStream, Generic[_Item]):
     def _request_batch(self) -> asyncio.Future[EventBatch]:
         if self._pending_batch is None:
             self._pending_batch = self._dispatcher.start_operation(self._reader.start_read)
+            # asyncio would log the error of a batch that no task awaits any more.
+            self._pending_batch.add_done_callback(lambda future: future.cancelled() or future.exception())
         return self._pending_batch
 
     async def _read_batch(self) -> None:
@@ -152,8 +151,6 @@ class Writer:
         self._dispatcher = dispatcher
         self._writer = writer
         self._has_spool = has_spool
-        self._waiter_lock = asyncio.Lock()  # Keeps the order of the calls that wait for capacity.
-        self._waiter_count = 0
 
     async def append(
         self,
@@ -165,23 +162,14 @@ class Writer:
         timestamp: Time | None = None,
         occurred_at: Time | None = None,
     ) -> AppendFuture:
-        """Buffer an event, first waiting while the buffer is full. Raise instead if earlier events have failed."""
-        must_wait = self._waiter_count or not self._writer.has_capacity()
-        if must_wait and occurred_at is None:
-            occurred_at = time.time_ns() // 1000 * 1000  # The native writer would read the clock after the wait.
+        """Buffer an event, and wait for space if the buffer was full. Raise instead if earlier events have failed."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
-        if must_wait:
-            await self._wait_for_capacity()
-        return AppendFuture(self._dispatcher, self._writer.append(event))
-
-    async def _wait_for_capacity(self) -> None:
-        self._waiter_count += 1
-        try:
-            async with self._waiter_lock:
-                while not self._writer.has_capacity():
-                    await self._dispatcher.start_operation(self._writer.start_capacity_wait)
-        finally:
-            self._waiter_count -= 1
+        was_full = not self._writer.has_capacity()
+        # The event is buffered before the wait, which keeps the order of the calls and survives a cancellation.
+        future = AppendFuture(self._dispatcher, self._writer.append_without_waiting(event))
+        if was_full:
+            await self._dispatcher.start_operation(self._writer.start_capacity_wait)
+        return future
 
     async def resend(self, failed_events: Iterable[FailedEvent]) -> None:
         """Buffer an error's `failed_events` again, with their operation ids. Call it before the next `append`."""
@@ -193,9 +181,6 @@ class Writer:
         self._writer.raise_failures()
 
     async def _wait_until_flushed(self) -> None:
-        if self._waiter_count:
-            async with self._waiter_lock:  # The earlier appends are then in the buffer.
-                pass
         await self._dispatcher.start_operation(self._writer.start_flush)
 
     async def close(self) -> None:

@@ -39,7 +39,6 @@ class LoggingHandler(logging.Handler):
         # A forked child may have another working directory.
         self._writer_options = writer_options | {"spool_directory": make_absolute(spool_directory)}
         self._writer = self._story.writer(**writer_options)
-        self._process_id = os.getpid()
         self._run_id = run_id
         self._kind = kind
         super().__init__(level)
@@ -49,37 +48,35 @@ class LoggingHandler(logging.Handler):
             payload = encode_payload(self._make_payload(record))
             # A QueueListener calls this method later than the program has logged the record.
             occurred_at = round(record.created * 1e6) * 1000
-            if not self._try_append(payload, occurred_at):
-                self._try_append(payload, occurred_at)
+            self._append_record(payload, occurred_at)
         except Exception:
             self.handleError(record)
 
     def flush(self) -> None:
         """Wait until the records are durable."""
         # At exit the client flushes, with a timeout that respects Ctrl-C.
-        if self._process_id != os.getpid() or not threading.main_thread().is_alive():
+        if self._story._connection.is_inherited() or not threading.main_thread().is_alive():
             return
         try:
             self._writer.flush()
         except StorylogError as error:
-            _print_failure(error)
+            _print_failure(error, len(error.failed_events))
 
-    def _try_append(self, payload: bytes, occurred_at: int) -> bool:
-        """Return False if the writer reported the failures of earlier records, and so did not take `payload`."""
-        try:
-            self._get_writer().append(payload, kind=self._kind, run_id=self._run_id, occurred_at=occurred_at)
-        except StorylogError as error:
-            if not error.failed_events:
-                raise
-            _print_failure(error)
-            return error.failed_events[-1].payload == payload
-        return True
+    def _append_record(self, payload: bytes, occurred_at: int) -> None:
+        writer = self._get_writer()
+        while True:
+            try:
+                writer.append(payload, kind=self._kind, run_id=self._run_id, occurred_at=occurred_at)
+                return
+            except StorylogError as error:
+                _print_failure(error, len(error.failed_events) or 1)
+                if not error.failed_events:  # Otherwise the failures are those of earlier records, and occur once.
+                    return
 
     def _get_writer(self) -> Writer:
-        if self._process_id != os.getpid():
-            self._story = Story(self._story._connection.reconnect(), self._story.path)
-            self._writer = self._story.writer(**self._writer_options)
-            self._process_id = os.getpid()
+        if self._story._connection.is_inherited():
+            story = Story(self._story._connection.reconnect(), self._story.path)
+            self._writer, self._story = story.writer(**self._writer_options), story
         return self._writer
 
     def _make_payload(self, record: logging.LogRecord) -> dict[str, object]:
@@ -103,5 +100,5 @@ def _make_encodable(value: object) -> object:
     return value
 
 
-def _print_failure(error: StorylogError) -> None:
-    print(f"storylog: {len(error.failed_events)} log records failed: {error.code}: {error}", file=sys.stderr)
+def _print_failure(error: StorylogError, record_count: int) -> None:
+    print(f"storylog: {record_count} log records failed: {error.code}: {error}", file=sys.stderr)

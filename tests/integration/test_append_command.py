@@ -10,6 +10,7 @@ import pytest
 from support.cli import STORYLOG_BINARY
 from support.http_client import HttpClient, make_story_url
 from support.streaming import read_record, stream_command
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -167,3 +168,38 @@ def test_termination_gives_every_piped_line_a_result(cluster):
     sent_count = errors.count("OUTCOME_UNKNOWN")
     assert sent_count > 0 and errors == ["OUTCOME_UNKNOWN"] * sent_count + ["UNAVAILABLE"] * (100 - sent_count)
     assert len(cluster.replay_events("chronicle/story")) <= 1 + sent_count
+
+
+@pytest.mark.parametrize("has_operation_ids", [True, False])
+def test_only_a_pipe_without_operation_ids_continues_after_a_timeout(cluster, has_operation_ids):
+    with stream_command(cluster, "append", "lab/run", "--file", "-", "--timeout", "5s") as process:
+
+        def append_line(index):
+            line = {"payload": index} | ({"operation_id": f"step-{index}"} if has_operation_ids else {})
+            process.stdin.write(json.dumps(line).encode() + b"\n")
+            process.stdin.flush()
+            return json.loads(process.stdout.readline())
+
+        assert "timestamp" in append_line(0)
+        cluster.stop_nodes()
+        assert "error" in append_line(1)
+        cluster.run_local_command("start")
+        cluster.append_events("lab/run", [{"payload": "the cluster is available"}])
+        assert ("an earlier one timed out" in append_line(2).get("message", "")) == has_operation_ids
+
+
+def test_the_lines_after_one_that_a_full_spool_has_refused_fail_too(cluster, tmp_path):
+    arguments = ["--file", "-", "--timeout", "1s", "--spool-directory", tmp_path, "--max-spool-bytes", "1"]
+    cluster.stop_nodes()
+    with stream_command(cluster, "append", "lab/run", *arguments) as process:
+
+        def append_line(index):
+            process.stdin.write(json.dumps({"payload": index, "operation_id": f"step-{index}"}).encode() + b"\n")
+            process.stdin.flush()
+            return json.loads(process.stdout.readline())
+
+        assert append_line(0)["spooled"]
+        assert append_line(1)["error"] == "OVERLOADED"
+        cluster.run_local_command("start")
+        wait_until(lambda: cluster.run_client_command("replay", "lab", expected_status=None).records[:-1])
+        assert append_line(2)["error"] == "OVERLOADED"

@@ -105,7 +105,8 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (const Result<void> opened = writer.check_spool(); !opened) return output.report_error(opened.error());
   ExitStatus status = ExitStatus::kSuccess;
   if (arguments.file) {
-    FileAppend request{*arguments.file, arguments.story, arguments.kind, arguments.run_id, has_spool};
+    FileAppend request{*arguments.file,  arguments.story, arguments.kind,
+                       arguments.run_id, has_spool,       !arguments.is_unordered};
     if (arguments.is_raw) request.raw_paths = arguments.raw_paths;
     status = append_file(request, writer, output);
   } else {
@@ -120,8 +121,11 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
     status = write_append_result(result, std::nullopt, has_spool, output);
   }
   // Refused credentials leave the events in the spool, but are not an outage.
-  if (const FlushResult sent = writer.take_failures(); !sent)
-    status = std::max(status, output.report_error(sent.error()));
+  FlushResult sent = writer.take_failures();
+  output.flush();
+  // An event that was reported as spooled may still be refused, and closing syncs the others.
+  if (sent) sent = client->close();
+  if (!sent) status = std::max(status, output.report_error(sent.error()));
   output.flush();
   return status;
 }

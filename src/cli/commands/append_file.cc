@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <unistd.h>
 
+#include <atomic>
 #include <cerrno>
 #include <future>
 #include <system_error>
@@ -15,6 +16,7 @@
 #include "json/event_splitter.h"
 #include "json/text_transcoder.h"
 #include "runtime/linux/file_descriptor.h"
+#include "runtime/retried_call.h"
 
 namespace storylog::cli {
 namespace {
@@ -28,13 +30,13 @@ Error make_read_error(const std::string& file_path) {
                     std::system_category().message(errno));
 }
 
-Result<void> read_lines(const std::string& file_path, EventSplitter& splitter) {
-  const FileDescriptor file(file_path == "-" ? ::dup(STDIN_FILENO) : ::open(file_path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file) return make_read_error(file_path);
+bool is_stream(const FileDescriptor& file) { return ::lseek(file.get(), 0, SEEK_CUR) < 0; }
+
+Result<void> read_lines(const FileDescriptor& file, const std::string& file_path, EventSplitter& splitter) {
   std::string buffer(kReadBufferBytes, '\0');
   TextTranscoder transcoder;
   // Unlike a file, a pipe cannot be read again, and its producer may log more when it gets the same signal.
-  const bool is_pipe = ::lseek(file.get(), 0, SEEK_CUR) < 0 && ::isatty(file.get()) == 0;
+  const bool is_pipe = is_stream(file) && ::isatty(file.get()) == 0;
   auto deadline = std::chrono::steady_clock::time_point::max();
   while (true) {
     const auto now = std::chrono::steady_clock::now();
@@ -55,17 +57,38 @@ Result<void> read_lines(const std::string& file_path, EventSplitter& splitter) {
 }
 
 Result<void> submit_lines(const FileAppend& request, const Writer& writer, AppendResultQueue& results) {
+  const std::string& path = request.file_path;
+  const FileDescriptor file(path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return make_read_error(path);
   EventDecoder decoder(request.story_path, request.raw_paths);
+  // The lines after a timeout fail too, so that repeating the input keeps the order. A stream without operation ids
+  // cannot be repeated, and would only lose its later lines.
+  bool is_repeatable = !is_stream(file);
+  const auto is_spool_full = std::make_shared<std::atomic<bool>>(false);
   const auto submit_line = [&](uint64_t line_number, const Result<std::string_view>& line) {
     AppendCallback store_result = results.reserve_result(line_number);
     Result<NewEvent> event = line ? decoder.decode_event(*line) : line.error();
     if (!event) return store_result(AppendError{event.error()});
     if (event->kind.empty()) event->kind = request.default_kind;
     if (event->run_id.empty()) event->run_id = request.default_run_id;
-    writer.append(*event, std::move(store_result));
+    is_repeatable |= event->operation_id.has_value();
+    if (!request.has_spool) {
+      if (!is_repeatable) std::ignore = writer.take_failures();
+      return writer.append(*event, std::move(store_result));
+    }
+    if (*is_spool_full && is_repeatable && request.is_ordered) {
+      return store_result(
+          AppendError{{ErrorCode::kOverloaded, "the event was not spooled, because the spool refused an earlier one"},
+                      std::string(event->operation_id.value_or(""))});
+    }
+    writer.append(*event, [is_spool_full, store_result = std::move(store_result)](AppendResult result) {
+      const ErrorCode code = result ? ErrorCode::kOutcomeUnknown : result.error().code;
+      if (code != ErrorCode::kOutcomeUnknown && is_retryable(code)) *is_spool_full = true;
+      store_result(std::move(result));
+    });
   };
   EventSplitter splitter(kMaxEventJsonBytes, submit_line, request.raw_paths.has_value());
-  return read_lines(request.file_path, splitter);
+  return read_lines(file, path, splitter);
 }
 
 }  // namespace

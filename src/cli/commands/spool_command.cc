@@ -1,10 +1,10 @@
 #include <filesystem>
-#include <set>
 #include <thread>
 
 #include "cli/command.h"
 #include "cli/connection.h"
 #include "client/threaded/spool_registry.h"
+#include "client/threaded/spool_watcher.h"
 
 namespace storylog::cli {
 namespace {
@@ -31,18 +31,12 @@ void write_report(const SpoolFlushReport& report, Output& output) {
 // Ends only by a signal, which is safe at any time. It prints an error once for as long as that error lasts.
 [[noreturn]] void watch_spool(const Client& client, const std::string& directory, const SpoolFlushOptions& options,
                               Output& output) {
-  for (std::set<std::string> previous_messages;; std::this_thread::sleep_for(kWatchInterval)) {
+  for (client::SpoolWatcher watcher(client, directory, options);; std::this_thread::sleep_for(kWatchInterval)) {
     // The first writer creates the directory.
     if (std::error_code error; !std::filesystem::exists(directory, error) && !error) continue;
-    const Result<SpoolFlushReport> report = client.flush_spool(directory, options);
-    std::set<std::string> messages;
-    for (const Error& error : report ? report->errors : std::vector{report.error()}) {
-      if (messages.insert(error.message).second && !previous_messages.contains(error.message))
-        output.report_error(error);
-    }
-    previous_messages = std::move(messages);
-    if (report && report->stored_count + report->duplicate_count + report->refused_count > 0)
-      write_report(*report, output);
+    const SpoolFlushReport report = watcher.poll_directory();
+    for (const Error& error : report.errors) output.report_error(error);
+    if (report.stored_count + report.duplicate_count + report.refused_count > 0) write_report(report, output);
     output.flush();
   }
 }

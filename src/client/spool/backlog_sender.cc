@@ -25,6 +25,11 @@ BacklogSender::BacklogSender(Session& session, WorkerPool& sync_pool,
   if (!is_finished()) step_timer_->start(0ms, [this] { acquire_log(); });
 }
 
+// The events that were read and not sent are new for the log's next sender.
+BacklogSender::~BacklogSender() {
+  if (sender_) logs_.front()->limit_attempts();
+}
+
 uint64_t BacklogSender::get_unsent_bytes() const {
   uint64_t size_bytes = 0;
   for (const auto& log : logs_) size_bytes += log->get_unsent_bytes();

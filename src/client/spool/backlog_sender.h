@@ -15,6 +15,7 @@ class BacklogSender final : SpoolObserver {
   // Unless `is_forced`, it skips a log whose story was deleted or belongs to another cluster.
   BacklogSender(Session& session, WorkerPool& sync_pool, const std::vector<std::shared_ptr<SpoolLog>>& logs,
                 bool is_forced, SpoolObserver& observer);
+  ~BacklogSender() override;
 
   bool is_finished() const { return logs_.empty(); }
   bool is_syncing() const { return sender_ && sender_->is_syncing(); }

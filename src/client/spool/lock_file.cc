@@ -64,6 +64,14 @@ void move_to_high_descriptor(FileDescriptor& file, size_t open_file_count) {
 
 }  // namespace
 
+Result<void> check_private_file(int descriptor, const std::string& path) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) return make_errno_error("examine", path);
+  if (S_ISREG(status.st_mode) && status.st_uid == ::geteuid() && (status.st_mode & (S_IRWXG | S_IRWXO)) == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied, "{} is not private to user {}: it has the owner {} and the mode {:o}",
+                    path, ::geteuid(), status.st_uid, status.st_mode & ALLPERMS);
+}
+
 Result<std::unique_ptr<LockFile>> LockFile::open_file(const std::string& path, int flags) {
   auto file = std::make_unique<LockFile>();
   file->path_ = path;
@@ -72,6 +80,16 @@ Result<std::unique_ptr<LockFile>> LockFile::open_file(const std::string& path, i
   if (!file->file_) return make_errno_error("open", path);
   move_to_high_descriptor(file->file_, get_open_files().descriptors.size());
   get_open_files().descriptors.insert(&file->file_);
+  return file;
+}
+
+Result<std::unique_ptr<LockFile>> LockFile::open_private_file(const std::string& path) {
+  // A new file needs no check, which would fail on a file system that maps all users to one.
+  Result<std::unique_ptr<LockFile>> file = open_file(path, O_CREAT | O_EXCL);
+  if (file || ::access(path.c_str(), F_OK) != 0) return file;
+  file = open_file(path, 0);
+  if (!file) return file;
+  if (auto checked = check_private_file((*file)->get_descriptor(), path); !checked) return checked.error();
   return file;
 }
 
@@ -116,6 +134,13 @@ bool LockFile::is_unlinked() const {
   struct statx status {};
   return ::statx(file_.get(), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_NLINK, &status) == 0 &&
          status.stx_nlink == 0;
+}
+
+bool LockFile::has_same_owner(int other_descriptor) const {
+  struct stat status {};
+  struct stat other_status {};
+  return ::fstat(file_.get(), &status) != 0 || ::fstat(other_descriptor, &other_status) != 0 ||
+         status.st_uid == other_status.st_uid;
 }
 
 bool LockFile::has_path(const std::string& path) const {

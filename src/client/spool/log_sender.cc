@@ -107,13 +107,15 @@ void LogSender::send_chunk(SpoolChunk chunk) {
                                      .should_stop = needs_resend,
                                      .accept_story = [this](StoryId story) { return accept_story(story); },
                                      .waits_for_reopening = true,
-                                     .accept_attempt = [this](Timestamp stamp) { return accept_attempt(stamp); },
+                                     .accept_attempt = std::bind_front(&LogSender::accept_attempt, this),
                                      .claim = log_.get_claim(),
                                      .writer_id = writer_id};
     writer_ = std::make_unique<StoryWriter>(session_, log_.get_story_path(), options);
+    event_count_ = 0;
   }
   PendingChunk& pending = chunks_.emplace_back(PendingChunk{std::move(chunk)});
   pending.results.resize(pending.chunk.events.size());
+  pending.first_index = std::exchange(event_count_, event_count_ + pending.results.size());
   if (pending.results.empty()) schedule_report();
   if (log_.get_sent_offset() < retry_range_.end_offset) {
     pending.id_horizon = retry_range_.id_horizon;
@@ -136,10 +138,15 @@ void LogSender::send_chunk(SpoolChunk chunk) {
 }
 
 // The request may have events of any pending chunk.
-bool LogSender::accept_attempt(Timestamp lowest_stamp) {
+bool LogSender::accept_attempt(Timestamp lowest_stamp, uint64_t end_index) {
+  uint64_t end_offset = 0;
+  for (const PendingChunk& pending : chunks_) {
+    if (end_index > pending.first_index && end_index - pending.first_index <= pending.results.size())
+      end_offset = pending.chunk.events[end_index - pending.first_index - 1].end_offset;
+  }
   for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->id_horizon > lowest_stamp; ++chunk)
     chunk->id_horizon = lowest_stamp;
-  if (chunks_.empty() || log_.record_attempt({read_offset_, chunks_.front().id_horizon})) return true;
+  if (chunks_.empty() || log_.record_attempt({end_offset, chunks_.front().id_horizon}, read_offset_)) return true;
   if (std::exchange(is_syncing_, true)) return false;
   sync_pool_.submit_job(log_.create_header_sync(), scope_.bind([this] {
     is_syncing_ = false;
@@ -212,9 +219,7 @@ Result<void> LogSender::report_chunk_results(PendingChunk& pending) {
     if (!result) refusals.add_event(log_.get_story_path(), events[end_index], result.error());
   }
   if (end_index > pending.reported_count) has_result_ = true;
-  if (!refusals.frames.empty()) {
-    if (auto saved = log_.save_refusals(refusals); !saved) return saved;
-  }
+  if (!refusals.frames.empty()) log_.save_refusals(refusals);
   if (end_index == events.size()) {
     log_.save_sent_offset(pending.chunk.end_offset);
   } else if (end_index > pending.reported_count) {

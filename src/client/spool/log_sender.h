@@ -46,6 +46,7 @@ class LogSender {
   struct PendingChunk {
     SpoolChunk chunk;
     std::vector<std::optional<AppendResult>> results;
+    uint64_t first_index = 0;  // Of its first event, in the call order of `writer_`.
     size_t reported_count = 0;
     Timestamp id_horizon = kNoIdHorizon;  // No attempt has stamped an event below it. An earlier chunk's is no higher.
   };
@@ -54,7 +55,7 @@ class LogSender {
   // Returns false if `chunk` needs a new writer, which must wait for the results of the earlier chunks.
   bool align_writer(const SpoolChunk& chunk);
   void send_chunk(SpoolChunk chunk);
-  bool accept_attempt(Timestamp lowest_stamp);
+  bool accept_attempt(Timestamp lowest_stamp, uint64_t end_index);
   uint64_t find_attempted_offset() const;
   bool accept_story(StoryId story);
   void report_story_change();
@@ -72,6 +73,7 @@ class LogSender {
   std::optional<Error> stop_cause_;  // The error at which `writer_` stopped.
   std::deque<PendingChunk> chunks_;
   uint64_t read_offset_;
+  uint64_t event_count_ = 0;    // Of `writer_`.
   AttemptedRange retry_range_;  // Before `writer_` was created.
   const std::unique_ptr<Timer> retry_timer_;
   std::optional<WriterId> id_generator_;  // The writer in the first generated id that was read.

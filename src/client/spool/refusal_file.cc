@@ -3,12 +3,15 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <random>
+
+#include "client/spool/lock_file.h"
 #include "client/spool/spool_io.h"
-#include "runtime/linux/file_descriptor.h"
 
 namespace storylog::client {
 namespace {
 
+constexpr std::string_view kRefusalSuffix = ".refused.jsonl";
 // Bounds the memory of a sender whose disk stays full.
 constexpr size_t kMaxSegmentCountWithLines = 8;
 
@@ -37,12 +40,28 @@ void Refusals::add_event(std::string_view story_path, const SpooledEvent& event,
   frames.push_back({event.start_offset, event.end_offset});
 }
 
-RefusalFile::RefusalFile(std::string path, std::string story_path)
-    : path_(std::move(path)), story_path_(std::move(story_path)) {}
+RefusalFile::RefusalFile(std::string base_path, std::string story_path)
+    : base_path_(std::move(base_path)),
+      path_(base_path_ + std::string(kRefusalSuffix)),
+      story_path_(std::move(story_path)) {}
 
-Result<void> RefusalFile::append_lines(std::string_view lines) const {
-  const FileDescriptor file(::open(path_.c_str(), O_RDWR | O_CREAT | O_APPEND | O_CLOEXEC | O_NOFOLLOW, 0600));
-  const off_t size_bytes = file ? ::lseek(file.get(), 0, SEEK_END) : -1;
+Result<FileDescriptor> RefusalFile::open_file() {
+  constexpr int kFlags = O_RDWR | O_APPEND | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
+  constexpr int kMaxNameCount = 4;
+  for (int name_index = 0; name_index < kMaxNameCount; ++name_index) {
+    if (FileDescriptor file{::open(path_.c_str(), kFlags | O_CREAT | O_EXCL, 0600)}) return file;
+    if (errno != EEXIST) break;
+    if (FileDescriptor file{::open(path_.c_str(), kFlags)}; file && check_private_file(file.get(), path_)) return file;
+    path_ = fmt::format("{}.{:08x}{}", base_path_, std::random_device()(), kRefusalSuffix);
+  }
+  return make_errno_error("open", path_);
+}
+
+Result<void> RefusalFile::append_lines(std::string_view lines) {
+  const Result<FileDescriptor> opened = open_file();
+  if (!opened) return opened.error();
+  const FileDescriptor& file = *opened;
+  const off_t size_bytes = ::lseek(file.get(), 0, SEEK_END);
   std::string last_byte = "\n";
   if (size_bytes < 0 || (size_bytes > 0 && !read_bytes(file.get(), last_byte, size_bytes - 1)))
     return make_errno_error("open", path_);
@@ -85,11 +104,12 @@ Result<void> RefusalFile::save_retained_segments() {
   return {};
 }
 
-Result<void> RefusalFile::save_segment(const RetainedSegment& segment) const {
+Result<void> RefusalFile::save_segment(const RetainedSegment& segment) {
   if (!segment.lines.empty()) return append_lines(segment.lines);
   Result<std::string> bytes = read_file_start(segment.path, kMaxSpoolSegmentBytes);
   if (!bytes) return bytes.error();
-  const Error error{ErrorCode::kOverloaded, "the cluster refused the event, and the disk had no space for its error"};
+  const Error error{ErrorCode::kOverloaded,
+                    "the cluster refused the event, and its error could not be written to the disk"};
   const SpoolChunk chunk = decode_spool_frames(SharedBytes(std::move(*bytes)), segment.start_offset);
   std::string lines;
   for (const SpooledEvent& event : chunk.events) append_refusal_line(lines, story_path_, event.view, error);

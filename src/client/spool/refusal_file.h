@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/spool/spool_format.h"
+#include "runtime/linux/file_descriptor.h"
 
 namespace storylog::client {
 
@@ -21,15 +22,16 @@ struct Refusals {
   std::vector<FrameRange> frames;
 };
 
-// Writes a story's file of refused events. If the disk is full, a sent segment is retained in place of its lines, so
-// that the sender can continue and free space. Only get_path and append_lines are thread-safe.
+// Writes a story's file of refused events. If that fails, as on a full disk, a sent segment is retained in place of its
+// lines, so that the sender can continue and free space. Not thread-safe.
 class RefusalFile {
  public:
-  RefusalFile(std::string path, std::string story_path);
+  // `base_path` lacks the suffix.
+  RefusalFile(std::string base_path, std::string story_path);
 
   const std::string& get_path() const { return path_; }
-  // Appends and syncs `lines`. Fails with kOverloaded if the disk is full.
-  Result<void> append_lines(std::string_view lines) const;
+  // Appends and syncs `lines`. If another user has or can access the file, it changes to one with a random name.
+  Result<void> append_lines(std::string_view lines);
 
   // Renames the segment at `segment_path` to `retained_path`, and frees all its bytes but the frames of `refusals`.
   Result<void> retain_segment(const std::string& segment_path, const std::string& retained_path, uint64_t start_offset,
@@ -48,9 +50,11 @@ class RefusalFile {
     std::string lines;  // If empty, they are made from the file, which does not have the cluster's errors.
   };
 
-  Result<void> save_segment(const RetainedSegment& segment) const;
+  Result<FileDescriptor> open_file();
+  Result<void> save_segment(const RetainedSegment& segment);
 
-  const std::string path_;
+  const std::string base_path_;
+  std::string path_;
   const std::string story_path_;
   std::deque<RetainedSegment> retained_segments_;
 };

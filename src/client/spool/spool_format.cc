@@ -32,6 +32,11 @@ constexpr std::string_view kHorizonKind = "horizon";
 constexpr std::string_view kStoryFrameKind = "story";
 constexpr std::string_view kClaimFrameKind = "claim";
 
+// A cached limit has these two highest bits, then a tag, and then its distance from the sent offset.
+constexpr uint64_t kCachedLimitPrefix = 0b10;
+constexpr int kCachedLimitPrefixShift = 62;
+constexpr uint64_t kCachedDistanceMask = (uint64_t{1} << 26) - 1;
+
 // Of an encoded claim.
 constexpr size_t kTakeTimestampOffset = 8;
 constexpr size_t kClaimIdSizeOffset = 16;
@@ -88,6 +93,22 @@ std::optional<EventView> decode_frame(std::string_view bytes, uint64_t offset) {
 }
 
 }  // namespace
+
+uint64_t encode_cached_limit(uint64_t sent_offset, uint64_t limit, uint64_t cache_id) {
+  const uint64_t distance = std::max(limit, sent_offset) - sent_offset;
+  if (distance > kCachedDistanceMask) return kNoAttemptLimit;
+  // A sender of release 0.5.0 keeps the value while it raises the sent offset, which then no longer matches the tag.
+  const uint64_t tag = (compute_hash64(view_bytes(sent_offset), cache_id) >> 2) & ~kCachedDistanceMask;
+  return kCachedLimitPrefix << kCachedLimitPrefixShift | tag | distance;
+}
+
+bool is_cached_limit(uint64_t attempt_limit) { return attempt_limit >> kCachedLimitPrefixShift == kCachedLimitPrefix; }
+
+uint64_t decode_cached_limit(const SpoolHeader& header, std::optional<uint64_t> cache_id) {
+  const uint64_t limit = header.sent_offset + (header.attempt_limit & kCachedDistanceMask);
+  const bool is_valid = cache_id && header.attempt_limit == encode_cached_limit(header.sent_offset, limit, *cache_id);
+  return is_valid ? limit : kNoAttemptLimit;
+}
 
 std::string encode_spool_claim(const std::optional<ClaimHolder>& claim) {
   if (!claim) return {};

@@ -32,6 +32,13 @@ struct SpoolHeader {
   bool operator==(const SpoolHeader&) const = default;
 };
 
+// A cached limit is an attempt limit that is raised without a sync, and so holds only for a reader with the writer's
+// `cache_id`. Its encoding exceeds every offset, which makes any other reader take it for no limit.
+uint64_t encode_cached_limit(uint64_t sent_offset, uint64_t limit, uint64_t cache_id);
+bool is_cached_limit(uint64_t attempt_limit);
+// Returns kNoAttemptLimit unless `header` was written with `cache_id`.
+uint64_t decode_cached_limit(const SpoolHeader& header, std::optional<uint64_t> cache_id);
+
 // Returns an empty string without `claim`.
 std::string encode_spool_claim(const std::optional<ClaimHolder>& claim);
 std::string encode_spool_header(const SpoolHeader& header);

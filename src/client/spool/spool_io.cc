@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <filesystem>
 
+#include "core/hash.h"
 #include "core/units.h"
 #include "runtime/linux/file_descriptor.h"
 
@@ -62,6 +65,27 @@ Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path) {
     if (header) return header;
     if (std::exchange(previous_bytes, bytes) == bytes) return add_error_context(header.error(), path);
   }
+}
+
+Result<void> check_file_owner(int descriptor, const std::string& path) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) return make_errno_error("examine", path);
+  if (status.st_uid == ::geteuid()) return {};
+  return make_error(ErrorCode::kPermissionDenied, "only its owner, user {}, can send {}", status.st_uid, path);
+}
+
+std::optional<uint64_t> find_cache_id(int descriptor) {
+  constexpr size_t kMaxValueBytes = 64;
+  const Result<std::string> boot_id = read_file_start("/proc/sys/kernel/random/boot_id", kMaxValueBytes);
+  struct stat status {};
+  if (!boot_id || ::fstat(descriptor, &status) != 0) return std::nullopt;
+  std::string identity = fmt::format("{} {} {} ", *boot_id, status.st_dev, status.st_ino);
+  // The kernel gives a disk a new sequence number whenever it is attached. A partition has that of its parent.
+  for (const char* name : {"diskseq", "../diskseq"}) {
+    const std::string path = fmt::format("/sys/dev/block/{}:{}/{}", major(status.st_dev), minor(status.st_dev), name);
+    if (const Result<std::string> sequence = read_file_start(path, kMaxValueBytes)) identity += *sequence;
+  }
+  return compute_hash64(identity);
 }
 
 size_t get_descriptor_limit() {

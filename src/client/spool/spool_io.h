@@ -22,6 +22,14 @@ Result<std::string> read_file_start(const std::string& path, size_t max_bytes);
 // Fails with kDataLoss if the header is damaged or unreadable. `path` is for error messages.
 Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path);
 
+// Fails unless this process's user owns the open file. Otherwise any user of a shared directory could append with this
+// process's token.
+Result<void> check_file_owner(int descriptor, const std::string& path);
+
+// Returns a hash of this host's boot, the attachment of the file's disk and its inode. While it stays the same, a read
+// of the file returns the last write, whether or not that was synced. Returns nothing without /proc.
+std::optional<uint64_t> find_cache_id(int descriptor);
+
 size_t get_descriptor_limit();
 
 // Creates `directory` for its owner alone, unless it exists, and checks that it is writable.

@@ -51,11 +51,7 @@ std::string get_header_path(const std::string& directory, std::string_view name)
 Result<std::unique_ptr<LockFile>> open_ended_file(const std::string& path) {
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
   if (!file) return file;
-  // Otherwise any user of a shared directory could append with this process's token.
-  struct stat status {};
-  if (::fstat((*file)->get_descriptor(), &status) != 0) return make_errno_error("examine", path);
-  if (status.st_uid != ::geteuid())
-    return make_error(ErrorCode::kPermissionDenied, "only its owner, user {}, can send {}", status.st_uid, path);
+  if (auto owned = check_file_owner((*file)->get_descriptor(), path); !owned) return owned.error();
   const Result<bool> is_running = (*file)->is_locked_elsewhere(SpoolLock::kWriter);
   if (!is_running) return is_running.error();
   if (*is_running) file->reset();

@@ -19,8 +19,8 @@ constexpr std::string_view kDamagedSuffix = ".damaged";
 // A header is rewritten for a higher id horizon only if that gains this much.
 constexpr Duration kIdHorizonResolution = 100ms;
 
-std::string make_refusal_path(const std::string& directory, std::string_view story_path) {
-  return fmt::format("{}/{}.refused.jsonl", directory, get_spool_name_prefix(story_path));
+std::string make_refusal_base_path(const std::string& directory, std::string_view story_path) {
+  return fmt::format("{}/{}", directory, get_spool_name_prefix(story_path));
 }
 
 bool is_missing(const std::string& path, int directory = AT_FDCWD) {
@@ -36,17 +36,27 @@ Error make_sync_error(const std::string& path) {
   return {lacks_descriptor ? ErrorCode::kUnavailable : ErrorCode::kDataLoss, make_errno_error("sync", path).message};
 }
 
-Result<void> sync_path(const std::string& path) {
+struct SyncError : Error {
+  bool is_write_failure = false;  // Otherwise the file could not be opened, or was removed.
+};
+
+using SyncResult = Result<void, SyncError>;
+
+SyncResult sync_path(const std::string& path) {
   const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file || ::fsync(file.get()) != 0) return make_sync_error(path);
+  if (!file || ::fsync(file.get()) != 0) return SyncError{make_sync_error(path), static_cast<bool>(file)};
   return {};
 }
 
 // Fails if the file has lost its name, since no sender would find it.
-Result<void> sync_open_file(const LockFile& file, const std::string& path) {
-  if (::fdatasync(file.get_descriptor()) != 0) return make_sync_error(path);
-  if (file.is_unlinked() && ::access(path.c_str(), F_OK) != 0) return make_sync_error(path);
+SyncResult sync_open_file(const LockFile& file, const std::string& path) {
+  if (::fdatasync(file.get_descriptor()) != 0) return SyncError{make_sync_error(path), /*is_write_failure=*/true};
+  if (file.is_unlinked() && ::access(path.c_str(), F_OK) != 0) return SyncError{make_sync_error(path)};
   return {};
+}
+
+Result<void> convert_sync_result(const SyncResult& result) {
+  return result ? Result<void>() : static_cast<const Error&>(result.error());
 }
 
 // A log releases its descriptors only once it is sent, so the logs must leave some for the connections. The kernel
@@ -72,7 +82,7 @@ SpoolLog::SpoolLog(std::string directory, std::string story_path, uint64_t previ
     : directory_(std::move(directory)),
       has_ended_(false),
       header_{.story_path = std::move(story_path), .claim = std::move(claim)},
-      refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
+      refusal_file_(make_refusal_base_path(directory_, header_.story_path), header_.story_path),
       sequence_(previous_sequence) {}
 
 SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
@@ -81,7 +91,7 @@ SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
       may_have_synced_events_(files.may_have_synced_events),
       has_ended_(true),
       header_(files.header),
-      refusal_file_(make_refusal_path(directory_, header_.story_path), header_.story_path),
+      refusal_file_(make_refusal_base_path(directory_, header_.story_path), header_.story_path),
       base_path_(directory_ + "/" + files.name),
       marker_offset_(files.marker_offset),
       sent_offset_(header_.sent_offset),
@@ -173,6 +183,7 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, 0);
   if (!file && file.error().code == ErrorCode::kNotFound) return classify_missing_header();
   if (!file) return file.error();
+  if (auto owned = check_file_owner((*file)->get_descriptor(), path); !owned) return owned.error();
   const Result<bool> is_locked = (*file)->try_lock(SpoolLock::kSender);
   if (!is_locked) return is_locked.error();
   if (::access(path.c_str(), F_OK) != 0) return classify_missing_header();
@@ -196,6 +207,10 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
       header_result_ = header.error();
     header_.attempt_limit = kNoAttemptLimit;  // No sender can record its attempts in a damaged header.
   }
+  if (is_cached_limit(header_.attempt_limit)) {
+    header_.attempt_limit = decode_cached_limit(*header, find_cache_id(header_file_->get_descriptor()));
+    std::ignore = write_header();  // This sender's attempts would outdate the writer's value.
+  }
   attempted_offset_ = std::min(header_.attempt_limit, end_offset_.load());
   for (const auto& [start_offset, segment] : segments_) {
     const std::string retained_path = get_file_path(start_offset, kSpoolRetainedSuffix);
@@ -212,6 +227,11 @@ Result<void> SpoolLog::check_header() const {
 Result<void> SpoolLog::check_refusals() const {
   const std::lock_guard lock(mutex_);
   return refusal_result_;
+}
+
+std::string SpoolLog::get_refusal_path() const {
+  const std::lock_guard lock(mutex_);
+  return refusal_file_.get_path();
 }
 
 StoryId SpoolLog::get_story_id() const {
@@ -258,6 +278,8 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
   Result<std::unique_ptr<LockFile>> file = LockFile::open_file(temporary_path, O_CREAT | O_EXCL);
   if (!file) return file.error();
   header_file_ = std::move(*file);
+  const std::optional<uint64_t> previous_cache_id =
+      std::exchange(cache_id_, find_cache_id(header_file_->get_descriptor()));
   const Result<bool> is_locked = header_file_->try_lock(SpoolLock::kWriter);
   Result<void> created = is_locked ? write_header() : is_locked.error();
   if (created && !previous_file) created = check_descriptor_reserve(*header_file_, path);
@@ -265,6 +287,7 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
   if (!created) {
     ::unlink(temporary_path.c_str());
     header_file_ = previous_file;
+    cache_id_ = previous_cache_id;
     // A `spool flush` removes the file if it finds it before it is locked.
     if (created.error().code == ErrorCode::kNotFound && remaining_retry_count > 0)
       return create_header(remaining_retry_count - 1);
@@ -309,7 +332,7 @@ Result<void> SpoolLog::restore_open_segment() {
   }
   std::string bytes(end_offset_ - start_offset, '\0');
   if (!read_bytes(open_segment_->get_descriptor(), bytes, 0)) return make_errno_error("read the removed file", path);
-  Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, O_CREAT);
+  Result<std::unique_ptr<LockFile>> file = LockFile::open_private_file(path);
   if (!file) return file.error();
   if (!write_bytes((*file)->get_descriptor(), bytes, 0)) return make_errno_error("restore the removed file", path);
   open_segment_ = std::move(*file);
@@ -378,7 +401,10 @@ Result<void> SpoolLog::write_header() {
     const FrameRange& first_frame = segments_.begin()->second.unsaved_refusals.frames.front();
     header_.sent_offset = std::min(header_.sent_offset, first_frame.start_offset);
   }
-  if (write_bytes(header_file_->get_descriptor(), encode_spool_header(header_), 0)) return {};
+  SpoolHeader header = header_;
+  if (cache_id_ && header.attempt_limit == kNoAttemptLimit)
+    header.attempt_limit = encode_cached_limit(header.sent_offset, attempted_offset_, *cache_id_);
+  if (write_bytes(header_file_->get_descriptor(), encode_spool_header(header), 0)) return {};
   return make_errno_error("write to the spool", directory_);
 }
 
@@ -386,8 +412,9 @@ Result<void> SpoolLog::create_segment() {
   if (!header_file_) {
     if (auto created = create_header(); !created) return created;
   }
-  Result<std::unique_ptr<LockFile>> file =
-      LockFile::open_file(get_file_path(end_offset_, kSpoolSegmentSuffix), O_CREAT | O_TRUNC);
+  const std::string path = get_file_path(end_offset_, kSpoolSegmentSuffix);
+  ::unlink(path.c_str());  // A failed write may have left the file, or another user may have created it.
+  Result<std::unique_ptr<LockFile>> file = LockFile::open_file(path, O_CREAT | O_EXCL);
   if (!file) return file.error();
   // The lock shows that the writer is running even if its header file is removed.
   std::ignore = (*file)->try_lock(SpoolLock::kWriter);
@@ -450,13 +477,16 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset, uint64_t max_offset) {
   const std::shared_ptr<LockFile> open_file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
   if (!open_file) locate_header();
   const std::string path = get_file_path(start_offset, kSpoolSegmentSuffix);
+  const std::shared_ptr<LockFile> header_file = header_file_;
   lock.unlock();
 
   const uint64_t read_offset = std::clamp(start_offset, offset, end_offset);
   std::string bytes(std::min(end_offset - read_offset, kMaxSpoolSegmentBytes), '\0');
   const FileDescriptor file(open_file ? -1 : ::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
   const int descriptor = open_file ? open_file->get_descriptor() : file.get();
-  if (descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
+  if (file && header_file && !header_file->has_same_owner(descriptor)) {
+    bytes.clear();  // The directory's owner has replaced the segment, and must not append with this process's token.
+  } else if (descriptor >= 0 && read_bytes(descriptor, bytes, read_offset - start_offset)) {
     read_failure_count_ = 0;
   } else if (errno == ENOENT) {
     const std::lock_guard loss_lock(mutex_);
@@ -484,16 +514,15 @@ Result<SpoolChunk> SpoolLog::read_chunk(uint64_t offset, uint64_t max_offset) {
   return chunk;
 }
 
-Result<void> SpoolLog::save_refusals(const Refusals& refusals) {
+void SpoolLog::save_refusals(const Refusals& refusals) {
+  const std::lock_guard lock(mutex_);
   Result<void> saved = refusal_file_.append_lines(refusals.lines);
   if (!saved && saved.error().code == ErrorCode::kNotFound && create_spool_directory(directory_))
     saved = refusal_file_.append_lines(refusals.lines);
-  if (saved || saved.error().code != ErrorCode::kOverloaded) return saved;
-  const std::lock_guard lock(mutex_);
+  if (saved) return;
   Refusals& unsaved = find_segment(refusals.frames.front().start_offset)->second.unsaved_refusals;
   unsaved.lines += refusals.lines;
   unsaved.frames.insert(unsaved.frames.end(), refusals.frames.begin(), refusals.frames.end());
-  return {};
 }
 
 AttemptedRange SpoolLog::get_attempted_range() const {
@@ -507,8 +536,10 @@ uint64_t SpoolLog::get_attempt_limit() const {
 }
 
 // An outdated header is safe unless it has a lower limit or a higher horizon, so only those changes need a sync.
-bool SpoolLog::record_attempt(const AttemptedRange& range) {
+bool SpoolLog::record_attempt(const AttemptedRange& range, uint64_t planned_offset) {
   const std::lock_guard lock(mutex_);
+  const bool raises_cached_limit =
+      cache_id_ && header_.attempt_limit == kNoAttemptLimit && range.end_offset > attempted_offset_;
   attempted_offset_ = std::max(attempted_offset_, range.end_offset);
   const bool exceeds_limit = attempted_offset_ > header_.attempt_limit;
   const bool lowers_horizon = range.id_horizon < header_.id_horizon;
@@ -516,9 +547,10 @@ bool SpoolLog::record_attempt(const AttemptedRange& range) {
   const bool raises_horizon = !has_unsaved_refusal() && range.id_horizon - kIdHorizonResolution >= header_.id_horizon;
   if (lowers_horizon || raises_horizon) header_.id_horizon = range.id_horizon;
   // A running writer would sync for each request, so it removes the limit.
-  if (exceeds_limit) header_.attempt_limit = has_ended_ ? attempted_offset_ : kNoAttemptLimit;
+  if (exceeds_limit) header_.attempt_limit = has_ended_ ? std::max(attempted_offset_, planned_offset) : kNoAttemptLimit;
   if (exceeds_limit || lowers_horizon) ++header_change_count_;
-  if (header_file_ && (exceeds_limit || lowers_horizon || raises_horizon)) std::ignore = write_header();
+  if (header_file_ && (exceeds_limit || raises_cached_limit || lowers_horizon || raises_horizon))
+    std::ignore = write_header();
   return *synced_change_count_ == header_change_count_;
 }
 
@@ -614,6 +646,7 @@ void SpoolLog::move_marker(uint64_t offset) {
 
 Result<void> SpoolLog::sync_files() {
   constexpr int kMaxAttemptCount = 3;
+  const std::lock_guard sync_lock(sync_mutex_);
   std::unique_lock lock(mutex_);
   Result<void> synced;
   std::optional<std::pair<std::string, uint64_t>> synced_files;
@@ -628,7 +661,15 @@ Result<void> SpoolLog::sync_files() {
     synced = sync_unsent_events(lock);
     if (!lock) lock.lock();
   }
+  lock.unlock();
+  if (auto written = check_writes(); !written) return written;
   return synced;
+}
+
+// The kernel reports a failed write only once, and does not repeat it, so a later sync does not disprove a loss.
+Result<void> SpoolLog::check_writes() const {
+  const std::lock_guard lock(mutex_);
+  return sent_offset_ < failed_sync_.end_offset ? failed_sync_.error : Result<void>();
 }
 
 // May return with `lock` released.
@@ -646,23 +687,29 @@ Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
     const std::string path = get_file_path(segment->first, kSpoolSegmentSuffix);
     const std::shared_ptr<LockFile> file = std::next(segment) == segments_.end() ? open_segment_ : nullptr;
     lock.unlock();
-    Result<void> synced = file ? sync_open_file(*file, path) : sync_path(path);
-    if (!synced && end_offset > sent_offset_) return synced;
+    const SyncResult synced = file ? sync_open_file(*file, path) : sync_path(path);
     lock.lock();
+    // The failed write may be that of an event that was appended during the sync.
+    if (!synced && synced.error().is_write_failure) failed_sync_ = {end_offset_, synced.error()};
+    if (!synced && end_offset > sent_offset_) return convert_sync_result(synced);
     segment = find_segment(end_offset);
   }
   lock.unlock();
-  if (auto synced = has_new_file ? sync_path(directory) : Result<void>(); !synced) return synced;
+  if (const SyncResult synced = has_new_file ? sync_path(directory) : SyncResult(); !synced) {
+    lock.lock();
+    if (synced.error().is_write_failure) failed_sync_ = {end_offset_, synced.error()};
+    return convert_sync_result(synced);
+  }
 
   // The last frame of an ended writer may be torn, so its synced offset must not rise.
-  if (has_ended_) return sync_path(get_header_path());
+  if (has_ended_) return convert_sync_result(sync_path(get_header_path()));
   lock.lock();
   if (!header_file || header_file != header_file_) return {};
   header_.synced_offset = std::max(header_.synced_offset, target_offset);
   if (auto written = write_header(); !written) return Error{ErrorCode::kDataLoss, written.error().message};
   const std::string header_path = base_path_ + std::string(kSpoolHeaderSuffix);
   lock.unlock();
-  if (auto synced = sync_open_file(*header_file, header_path); !synced) return synced;
+  if (auto synced = sync_open_file(*header_file, header_path); !synced) return convert_sync_result(synced);
   lock.lock();
   if (header_file == header_file_) create_empty_file(base_path_ + std::string(kSpoolSyncedSuffix));
   if (restored_file_count == restored_file_count_) synced_offset_ = std::max(synced_offset_, target_offset);

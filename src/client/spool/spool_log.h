@@ -80,7 +80,7 @@ class SpoolLog {
   const std::optional<ClaimHolder>& get_claim() const { return header_.claim; }
   StoryId get_story_id() const;
   std::string get_header_path() const;
-  const std::string& get_refusal_path() const { return refusal_file_.get_path(); }
+  std::string get_refusal_path() const;
   uint64_t get_end_offset() const { return end_offset_; }
   uint64_t get_sent_offset() const { return sent_offset_; }
   uint64_t get_unsent_bytes() const;
@@ -96,8 +96,9 @@ class SpoolLog {
   AttemptedRange get_attempted_range() const;
   uint64_t get_attempt_limit() const;
   // Must precede each request, and returns whether that may be sent. Otherwise a power loss could leave a header that
-  // denies the attempt, and the caller must first run a job from create_header_sync.
-  bool record_attempt(const AttemptedRange& range);
+  // denies the attempt, and the caller must first run a job from create_header_sync. That sync also serves the later
+  // requests through `planned_offset`.
+  bool record_attempt(const AttemptedRange& range, uint64_t planned_offset = 0);
   // Returns a job for any thread that syncs the recorded attempts. It may outlive the log.
   Task create_header_sync() const;
   // Records that no attempt has stored an event above `offset`, or will do so.
@@ -105,13 +106,16 @@ class SpoolLog {
   // Sets the attempt limit to the end of the attempted range, so that a later sender takes the other events for new.
   void limit_attempts();
 
-  // `refusals` are those of one chunk. On a full disk it succeeds too, and they are written once there is space.
-  Result<void> save_refusals(const Refusals& refusals);
+  // `refusals` are those of one chunk. If the disk does not take their lines, their segment is kept until it does.
+  void save_refusals(const Refusals& refusals);
   // These two ignore a failed write of the header, which only causes events to be sent again.
   void save_story_id(StoryId story);
   void save_sent_offset(uint64_t offset);
-  // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss.
+  // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss. After the disk has failed a write,
+  // it keeps failing until the events concerned are sent.
   Result<void> sync_files();
+  // Returns such a lasting failure, without a sync.
+  Result<void> check_writes() const;
   // Unless the log has a copy, fails with kDataLoss if a closed segment with unsent events was removed, and like
   // try_acquire for a log that is not acquired.
   Result<void> check_segments();
@@ -128,6 +132,11 @@ class SpoolLog {
     uint64_t end_offset = 0;
     bool is_damaged = false;
     Refusals unsaved_refusals;
+  };
+
+  struct FailedSync {
+    uint64_t end_offset = 0;  // The disk may lack any byte below it.
+    Error error;
   };
 
   // These require `mutex_`.
@@ -158,7 +167,8 @@ class SpoolLog {
   const std::string directory_;
   const std::shared_ptr<const LockFile> listed_directory_;  // Null unless `has_ended_`.
   const bool may_have_synced_events_ = false;
-  const bool has_ended_;  // The writer had ended before this object was created.
+  const bool has_ended_;   // The writer had ended before this object was created.
+  std::mutex sync_mutex_;  // Precedes `mutex_`. Of two concurrent syncs, only one would learn of a failed write.
   mutable std::mutex mutex_;
   SpoolHeader header_;
   RefusalFile refusal_file_;
@@ -169,6 +179,8 @@ class SpoolLog {
   std::shared_ptr<LockFile> open_segment_;  // The last segment, while it accepts events.
   std::map<uint64_t, Segment> segments_;    // By start offset.
   std::optional<uint64_t> marker_offset_;
+  std::optional<uint64_t> cache_id_;  // Of a running writer's header file. See find_cache_id.
+  FailedSync failed_sync_;
   Result<void> header_result_;   // After a failure, the header file is not written.
   Result<void> refusal_result_;  // Of the last try_remove_files.
   bool has_lost_all_segments_ = false;

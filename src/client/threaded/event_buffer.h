@@ -10,13 +10,6 @@
 
 namespace storylog {
 
-// Lists either the event that was not added, or earlier events whose failure the caller must learn of first.
-struct AddError : WriterError {
-  bool lists_own_event = true;
-};
-
-using AddResult = Result<void, AddError>;
-
 // Holds the events of a Writer until they have results: WriteBuffer in memory, SpoolBuffer on disk. Thread-safe.
 class EventBuffer {
  public:
@@ -26,9 +19,9 @@ class EventBuffer {
   virtual ~EventBuffer() = default;
 
   virtual Result<void> check_open() const { return {}; }
-  // Buffers `event` regardless of capacity. Moves from `receiver` only on success. Earlier failures are
-  // returned only if `receiver` is a completion.
-  virtual AddResult add_event(const NewEvent& event, ResultReceiver& receiver) = 0;
+  // Buffers `event` regardless of capacity. Moves from `receiver` only on success. An error never lists `event`,
+  // and lists earlier failures only if `receiver` is a completion.
+  virtual FlushResult add_event(const NewEvent& event, ResultReceiver& receiver) = 0;
   // An earlier attempt may have stored the event that is added next with `completion`, so its failure must say so.
   virtual void record_unknown_outcome(const std::string& /*operation_id*/, Completion<AppendResult>& /*completion*/) {}
   virtual FlushResult take_failures() = 0;

@@ -35,11 +35,6 @@ AppendError make_refusal(const NewEvent& event, const Error& error) {
   return {error, std::string(event.operation_id.value_or(""))};
 }
 
-WriterError make_unbuffered_error(const NewEvent& event, const Error& error) {
-  return make_writer_error(
-      {make_failed_event(make_event_view(event), make_refusal(event, error), get_retry_horizon(event))});
-}
-
 void keep_outcome_unknown(AppendError& error) {
   // With the last three, a keeper has looked the operation id up.
   if (error.code == ErrorCode::kOutcomeUnknown || error.code == ErrorCode::kOperationIdConflict ||

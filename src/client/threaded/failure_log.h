@@ -14,9 +14,8 @@ namespace storylog::client {
 // Requires at least one event.
 WriterError make_writer_error(std::vector<FailedEvent> events);
 FailedEvent make_failed_event(const EventView& event, AppendError error, Timestamp retry_horizon);
-// These describe the failure of an event that was never buffered.
+// Describes the failure of an event that was never buffered.
 AppendError make_refusal(const NewEvent& event, const Error& error);
-WriterError make_unbuffered_error(const NewEvent& event, const Error& error);
 // Adjusts the error of an event that an earlier attempt may have stored.
 void keep_outcome_unknown(AppendError& error);
 

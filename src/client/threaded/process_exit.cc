@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <poll.h>
+#include <pthread.h>
 #include <semaphore.h>
 #include <unistd.h>
 
@@ -25,7 +26,11 @@ constexpr std::chrono::milliseconds kProgramStopTimeout = 100ms;
 struct ProcessState {
   ProcessState() { ::sem_init(&signal_semaphore, 0, 0); }
 
+  // A child in a new PID namespace can have its parent's id, and one that bypasses fork runs no handler.
+  bool is_inherited() const { return is_forked || process_id != ::getpid(); }
+
   const pid_t process_id = ::getpid();
+  std::atomic<bool> is_forked = false;
   std::mutex mutex;
   std::vector<std::weak_ptr<ClientLoop>> loops;
   std::mutex installation_mutex;
@@ -40,9 +45,13 @@ std::atomic<void (*)()> termination_hook = nullptr;
 std::atomic<void (*)(int, siginfo_t*, void*)> data_loader_handler = nullptr;
 siginfo_t data_loader_signal{};
 
+[[maybe_unused]] const int kRegistration = ::pthread_atfork(nullptr, nullptr, [] {
+  if (ProcessState* state = current_state) state->is_forked = true;
+});
+
 ProcessState& get_state() {
   ProcessState* state = current_state;
-  if (state != nullptr && state->process_id == ::getpid()) return *state;
+  if (state != nullptr && !state->is_inherited()) return *state;
   auto new_state = std::make_unique<ProcessState>();
   return current_state.compare_exchange_strong(state, new_state.get()) ? *new_state.release() : *state;
 }
@@ -63,7 +72,7 @@ ProcessState& get_state() {
 
 void handle_signal(int signal_number) {
   ProcessState& state = *current_state;
-  if (state.process_id != ::getpid() || !state.has_signal_thread) end_process(signal_number);
+  if (state.is_inherited() || !state.has_signal_thread) end_process(signal_number);
   int no_signal = 0;
   if (!state.pending_signal.compare_exchange_strong(no_signal, signal_number)) return;
   const int saved_errno = errno;

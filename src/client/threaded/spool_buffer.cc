@@ -47,6 +47,12 @@ Result<void> sync_logs(const std::vector<std::shared_ptr<client::SpoolLog>>& log
   return result;
 }
 
+// Its sender reports a missing file. Nobody else would learn of a failed write.
+void sync_ended_log(client::SpoolLog& log) {
+  std::ignore = log.sync_files();
+  if (const Result<void> written = log.check_writes(); !written) print_notice(fmt::format("{}", written.error()));
+}
+
 Result<void> check_segments(const std::vector<std::shared_ptr<client::SpoolLog>>& logs) {
   for (const auto& log : logs) {
     if (auto checked = log->check_segments(); !checked) return checked;
@@ -101,9 +107,9 @@ class SpoolBuffer::Handle final : public EventBuffer {
   }
 
   Result<void> check_open() const override { return buffer_->open_result_; }
-  AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override {
+  FlushResult add_event(const NewEvent& event, ResultReceiver& receiver) override {
     const Result<void> written = buffer_->write_event(event, receiver, state_);
-    return written ? AddResult() : AddError{client::make_unbuffered_error(event, written.error())};
+    return written ? FlushResult() : WriterError{written.error()};
   }
   FlushResult take_failures() override { return buffer_->take_failures(*state_); }
   void request_flush() override { buffer_->request_flush(); }
@@ -160,9 +166,8 @@ Result<void> SpoolBuffer::queue_backlog(const client::SpoolListing& listing) {
   if (!can_keep_queued_segment()) last_log_->close_segment();
   queued.log = last_log_->create_successor(listing.highest_sequence);
   Result<void> posted = loop_->post_task([this, self = shared_from_this(), queued] {
-    // A killed writer has not synced its last events. Their sender reports what a failure here would show.
-    for (const auto& log : queued.backlog)
-      get_sync_pool(*loop_).submit_job([log] { std::ignore = log->sync_files(); }, {});
+    // A killed writer has not synced its last events.
+    for (const auto& log : queued.backlog) get_sync_pool(*loop_).submit_job([log] { sync_ended_log(*log); }, {});
     queued_logs_.push_back(queued);
     update_backlog_bytes();
     start_next_log();
@@ -390,7 +395,6 @@ void SpoolBuffer::check_progress() {
   if (decision.state == SpoolMonitor::State::kIdle) return handle_count_ == 0 ? deactivate_if_sent() : void();
   propagate_story_id();
   sync_delayed_events();
-  if (decision.state != SpoolMonitor::State::kSending) delayed_offset_ = end_offset_;
   if (decision.state == SpoolMonitor::State::kOutage)
     decision.is_sync_due ? confirm_outage() : resolve_spooled_results(/*includes_futures=*/false);
   if (decision.has_append_timed_out) has_timed_out_ = true;
@@ -421,11 +425,14 @@ void SpoolBuffer::finish_sync(const Result<void>& result) {
 
 void SpoolBuffer::record_sync_result(const Result<void>& result) {
   const std::lock_guard lock(mutex_);
-  // The kernel reports a failed write only once, so a later success does not disprove a loss.
+  // A successful sync does not disprove the loss of a removed file.
   if (sync_error_ && (sync_error_->code == ErrorCode::kDataLoss || (result && reports_loss(*sync_error_)))) return;
-  if (result) return sync_error_.reset();
+  if (result) {
+    reported_sync_code_.reset();
+    return sync_error_.reset();
+  }
   const Error error = add_error_context(result.error(), fmt::format("the spool of story {:?}", story_path_));
-  if (!sync_error_ || sync_error_->code != error.code) print_notice(fmt::format("{}", error));
+  if (std::exchange(reported_sync_code_, error.code) != error.code) print_notice(fmt::format("{}", error));
   sync_error_ = error;
 }
 
@@ -502,11 +509,7 @@ void SpoolBuffer::handle_result(const client::SpoolLog& log, const client::Spool
   sent_offset_ = log_->get_sent_offset();
   has_new_acknowledgement_ |= result.has_value();
   const std::optional<ResultReceiver> receiver = take_receiver(event.end_offset);
-  if (!result && !(receiver && std::holds_alternative<AppendCallback>(*receiver))) {
-    const bool is_due_to_outage =
-        result.error().code == ErrorCode::kOutsideAcceptanceWindow && event.end_offset <= delayed_offset_;
-    if (!is_due_to_outage) log_failure(event, result.error());
-  }
+  if (!result && !(receiver && std::holds_alternative<AppendCallback>(*receiver))) log_failure(event, result.error());
   if (receiver) EventBuffer::deliver_result(*receiver, std::move(result));
 }
 

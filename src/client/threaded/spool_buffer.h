@@ -145,7 +145,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   uint32_t generated_id_count_ = 0;
   bool is_send_posted_ = false;
   std::optional<Error> blocking_error_;  // Prevents all sending, and is not an outage.
-  std::optional<Error> sync_error_;      // Since the last progress.
+  std::optional<Error> sync_error_;      // Since the last progress. The next sync repeats it if it still applies.
   Error backlog_loss_;                   // The last removal of a listed log.
   std::atomic<uint64_t> backlog_loss_count_ = 0;
 
@@ -163,7 +163,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   MonotonicTime next_sync_time_;
   uint64_t previous_end_offset_ = 0;  // Of the log, when next_sync_time_ was set.
   bool is_syncing_ = false;
-  uint64_t delayed_offset_ = 0;  // An outage has delayed the events below it.
+  std::optional<ErrorCode> reported_sync_code_;  // Of the last notice about a sync, until a sync succeeds.
   bool is_outage_reported_ = false;
   bool has_new_acknowledgement_ = false;
   std::set<ErrorCode> reported_refusals_;

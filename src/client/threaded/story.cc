@@ -7,12 +7,9 @@
 namespace storylog {
 namespace {
 
-constexpr size_t kMaxDirectAppendBytes = 256 * kMiB;
-
-// Concurrent calls have no order to keep, and the session's min_timestamp orders consecutive ones.
-WriterOptions make_direct_append_options() {
-  return {.is_ordered = false, .max_buffered_bytes = kMaxDirectAppendBytes};
-}
+// Concurrent calls have no order to keep, and the session's min_timestamp orders consecutive ones. A call that
+// waited for capacity would have to keep its event in memory too, so only the timeouts bound the pending events.
+WriterOptions make_direct_append_options() { return {.is_ordered = false, .max_buffered_bytes = SIZE_MAX}; }
 
 }  // namespace
 
@@ -30,10 +27,7 @@ void Story::append(const NewEvent& new_event, Duration timeout, AppendCallback c
   const NewEvent event = client::add_call_time(new_event, std::chrono::system_clock::now());
   client::install_exit_handler(client::AppendSource::kStory);
   const client::SignalDeferral deferral;
-  if (buffer_->has_capacity()) return buffer_->add_direct_event(event, timeout, std::move(callback));
-  callback(
-      client::make_refusal(event, make_error(ErrorCode::kOverloaded, "pending appends to story {:?} exceed {} bytes",
-                                             paths_.front(), kMaxDirectAppendBytes)));
+  buffer_->add_direct_event(event, timeout, std::move(callback));
 }
 
 Writer Story::writer(const WriterOptions& options) const {

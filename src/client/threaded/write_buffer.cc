@@ -31,28 +31,29 @@ WriteBuffer::WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string s
 
 WriteBuffer::~WriteBuffer() { loop_->release_object(id_); }
 
-AddResult WriteBuffer::add_event(const NewEvent& event, ResultReceiver& receiver) {
+FlushResult WriteBuffer::add_event(const NewEvent& event, ResultReceiver& receiver) {
   return buffer_event(event, options_.timeout, receiver);
 }
 
-AddResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver) {
-  if (auto usable = loop_->check_process(); !usable) return AddError{{usable.error()}, /*lists_own_event=*/false};
+FlushResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver) {
+  if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
   const Result<void> valid = client::validate_append(event, timeout);
   const EventView view = client::make_event_view(event);
   const size_t size_bytes = client::get_batched_size(view);
 
   const std::lock_guard lock(mutex_);
   if (!std::holds_alternative<AppendCallback>(receiver)) {
-    if (auto earlier_result = loop_->get_failure_log().take_failures(id_); !earlier_result)
-      return AddError{earlier_result.error(), /*lists_own_event=*/false};
+    const std::optional<Error> stop_error = std::exchange(stop_error_, std::nullopt);
+    if (auto earlier_result = loop_->get_failure_log().take_failures(id_); !earlier_result) return earlier_result;
+    if (stop_error) return WriterError{*stop_error};
   }
-  if (!valid) return AddError{client::make_unbuffered_error(event, valid.error())};
+  if (!valid) return WriterError{valid.error()};
+  if (stop_error_) return WriterError{*stop_error_};
   const auto accepts_event = [&](const Submission& last) {
     return last.state != Submission::State::kSealed && last.timeout == timeout && last.batch.can_add_bytes(size_bytes);
   };
   if (submissions_.empty() || !accepts_event(submissions_.back())) {
-    if (auto opened = open_submission(timeout); !opened)
-      return AddError{client::make_unbuffered_error(event, opened.error())};
+    if (auto opened = open_submission(timeout); !opened) return WriterError{opened.error()};
   }
   Submission& submission = submissions_.back();
   // With only two captures, the callback needs no allocation.
@@ -98,6 +99,7 @@ void WriteBuffer::log_failure(FailedEvent failure) {
 FlushResult WriteBuffer::take_failures() {
   if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
   const std::lock_guard lock(mutex_);  // Excludes handle_stop.
+  stop_error_.reset();
   return loop_->get_failure_log().take_failures(id_);
 }
 
@@ -264,6 +266,7 @@ void WriteBuffer::fail_submission(Submission& submission) {
 void WriteBuffer::handle_stop(const Error& error) {
   if (!options_.is_ordered) return;
   const std::lock_guard lock(mutex_);
+  stop_error_ = error;
   for (FailedEvent& failure : std::exchange(stopped_events_, {})) log_failure(std::move(failure));
   for (Submission& submission : submissions_) {
     if (submission.state == Submission::State::kSealed) continue;

@@ -18,7 +18,8 @@ namespace storylog {
 // Thread-safe. The buffer stays alive until its events have results.
 //
 // If an event of an ordered writer times out, all later ones fail with it. They enter the failure log together and in
-// call order, and no event is accepted until they are taken from there, so that resending them keeps the order.
+// call order, and no event is accepted until the failures are taken, so that resending them keeps the order. That holds
+// for events with callbacks too, which do not enter the log.
 class WriteBuffer final : public EventBuffer, public std::enable_shared_from_this<WriteBuffer> {
  public:
   WriteBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, WriterOptions options,
@@ -28,7 +29,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   // Passes every failure to `callback`. Requires an unordered buffer.
   void add_direct_event(const NewEvent& event, Duration timeout, AppendCallback callback);
 
-  AddResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
+  FlushResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
   void record_unknown_outcome(const std::string& operation_id, Completion<AppendResult>& completion) override;
   FlushResult take_failures() override;
   void request_flush() override;
@@ -57,7 +58,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
     std::vector<Task> flush_waiters;  // They wait for this submission and all earlier ones.
   };
 
-  AddResult buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
+  FlushResult buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
   Result<void> open_submission(Duration timeout);
   void post_wait();
   void log_failure(FailedEvent failure);
@@ -96,6 +97,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
 
   std::mutex mutex_;
   std::list<Submission> submissions_;
+  std::optional<Error> stop_error_;  // From handle_stop until the failures are taken.
   std::atomic<size_t> buffered_bytes_ = 0;
   std::vector<Task> capacity_waiters_;
 

@@ -60,12 +60,18 @@ Writer::Writer(std::shared_ptr<ClientThread> thread, std::shared_ptr<EventBuffer
 Result<AppendFuture, WriterError> Writer::append(const NewEvent& new_event) const {
   const NewEvent event = client::add_call_time(new_event, std::chrono::system_clock::now());
   install_signal_handlers_once(*thread_, *buffer_);
-  if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready)
-    return client::make_unbuffered_error(event, ready.error());
+  if (auto ready = wait_for_capacity(*thread_, *buffer_); !ready) return WriterError{ready.error()};
+  return append_without_waiting(event);
+}
+
+Result<AppendFuture, WriterError> Writer::append_without_waiting(const NewEvent& new_event) const {
+  const NewEvent event =
+      new_event.occurred_at ? new_event : client::add_call_time(new_event, std::chrono::system_clock::now());
+  install_signal_handlers_once(*thread_, *buffer_);
   const client::SignalDeferral deferral;
   auto completion = std::make_shared<Completion<AppendResult>>();
   EventBuffer::ResultReceiver receiver = completion;
-  if (auto added = buffer_->add_event(event, receiver); !added) return static_cast<const WriterError&>(added.error());
+  if (auto added = buffer_->add_event(event, receiver); !added) return added.error();
   return AppendFuture(thread_, buffer_, std::move(completion));
 }
 
@@ -93,11 +99,15 @@ FlushResult Writer::resend(const std::vector<FailedEvent>& events) const {
     event.id_horizon = may_be_stored ? failed->id_horizon : failed->id_horizon.value_or(client::kNoIdHorizon);
     if (may_be_stored) buffer_->record_unknown_outcome(failed->error.operation_id, *completion);
     EventBuffer::ResultReceiver receiver = completion;
-    const AddResult added = buffer_->add_event(event, receiver);
+    const FlushResult added = buffer_->add_event(event, receiver);
     if (added) continue;
     std::vector<FailedEvent> remaining_events = added.error().failed_events;
-    if (may_be_stored && added.error().lists_own_event) client::keep_outcome_unknown(remaining_events.back().error);
-    remaining_events.insert(remaining_events.end(), added.error().lists_own_event ? failed + 1 : failed, events.end());
+    const bool has_earlier_failures = !remaining_events.empty();
+    remaining_events.insert(remaining_events.end(), failed, events.end());
+    if (!has_earlier_failures) {
+      remaining_events.front().error = client::make_refusal(event, added.error());
+      if (may_be_stored) client::keep_outcome_unknown(remaining_events.front().error);
+    }
     return client::make_writer_error(std::move(remaining_events));
   }
   return {};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "schema/protocol/route_messages.h"
 #include "schema/protocol/tick.h"
 
 namespace storylog::client {
@@ -91,6 +92,7 @@ MonotonicTime ShardSender::send_due_batches(MonotonicTime now) {
     target_.watch_route();
     return kNever;
   }
+  if (owner_.records_attempts() && !prepare_connection()) return kNever;
   if (counts.in_flight_count == 0) last_progress_time_ = now;
   for (; const std::optional<BatchIterator> selected = queue_.select_batch(shard_.id, now); counts = get_counts()) {
     const BatchIterator batch = *selected;
@@ -104,11 +106,37 @@ MonotonicTime ShardSender::send_due_batches(MonotonicTime now) {
     if (batch->is_compressing) break;
     DeliveryState delivery = batch->delivery;
     const Timestamp min_timestamp = prepare_delivery(delivery, now);
-    if (!owner_.accept_attempt(delivery)) break;
+    if (!owner_.accept_attempt(*batch, delivery)) break;
     batch->delivery = delivery;
+    if (owner_.records_attempts()) answered_address_ = {};
     send_batch(batch, min_timestamp, now);
   }
   return kNever;
+}
+
+// Returns whether a request would leave this host at once. Otherwise it opens the connection with a request that has no
+// events. After a permanent error, the next batch is sent, and so fails with that error.
+bool ShardSender::prepare_connection() {
+  constexpr Duration kConnectionTimeout = 500ms;
+  const Destination& destination = target_.get_destination();
+  const Address& address = destination.relay.empty() ? destination.target : destination.relay;
+  RpcClient& rpc_client = session_.get_rpc_client();
+  if (rpc_client.is_connected(address) || address == answered_address_) return true;
+  if (std::exchange(connecting_address_, address) == address) return false;
+  rpc_client.call(address, GetRouteRequest{shard_.partition}, kConnectionTimeout,
+                  scope_.bind([this, address](const Result<PartitionRoute>& route) {
+                    if (address != connecting_address_) return;
+                    connecting_address_ = {};
+                    owner_.schedule_step();
+                    if (session_.get_rpc_client().is_connected(address)) return;
+                    if (route || !is_retryable(route.error().code)) {
+                      answered_address_ = address;
+                    } else {
+                      target_.report_connection_failure();
+                      start_recovery({ErrorCode::kUnavailable, route.error().message}, 0ms);
+                    }
+                  }));
+  return false;
 }
 
 // Compression would be half of the event loop's work for a writer that pipelines large batches.

@@ -32,8 +32,10 @@ class ShardSender {
     virtual std::optional<Error> get_wait_cause() const = 0;
     // Returns why create_request lowers the deadline, if it does.
     virtual std::optional<Error> get_refusal() const = 0;
+    // If so, a request waits until its connection is open.
+    virtual bool records_attempts() const = 0;
     // Precedes each request, and is otherwise like prepare_requests.
-    virtual bool accept_attempt(const DeliveryState& delivery) = 0;
+    virtual bool accept_attempt(const AppendBatch& batch, const DeliveryState& delivery) = 0;
     virtual void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) = 0;
     // The shard has been unusable for a while, so it may have ended long ago and been removed.
     // Or the keeper has refused the id horizon, so the retention that later writers start from may be outdated.
@@ -77,6 +79,7 @@ class ShardSender {
   MonotonicTime get_send_time(const AppendBatch& batch) const;
   void flush_waiting_request();
   MonotonicTime send_due_batches(MonotonicTime now);
+  bool prepare_connection();
   bool can_pipeline_batch(const AppendBatch& batch) const;
   void compress_in_background(AppendBatch& batch);
   Timestamp prepare_delivery(DeliveryState& delivery, MonotonicTime now) const;
@@ -113,6 +116,9 @@ class ShardSender {
   Timestamp closed_through_;                         // Of the shard, according to its replies.
   Duration id_lookback_;
   bool is_clock_suspect_ = false;  // A keeper may have refused a `min_timestamp` from the estimated cluster time.
+
+  Address connecting_address_;  // A request to it is opening the connection.
+  Address answered_address_;    // That request has had a final reply or error, and no batch has been sent since.
 
   RetryBackoff backoff_;
   std::optional<Error> last_error_;                        // Since the last successful attempt.

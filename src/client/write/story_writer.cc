@@ -358,8 +358,13 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   std::optional<Error> get_refusal() const override { return fence_ ? fence_->get_refusal() : std::nullopt; }
 
-  bool accept_attempt(const client::DeliveryState& delivery) override {
-    return !options_.accept_attempt || options_.accept_attempt(delivery.get_lowest_stamp());
+  bool records_attempts() const override { return options_.accept_attempt != nullptr; }
+
+  bool accept_attempt(const AppendBatch& batch, const client::DeliveryState& delivery) override {
+    if (!records_attempts()) return true;
+    uint64_t end_index = 0;
+    for (const PendingAppend& append : batch.appends) end_index = std::max(end_index, append.index + 1);
+    return options_.accept_attempt(delivery.get_lowest_stamp(), end_index);
   }
 
   void handle_id_owner_end(ShardId id_owner, const ShardEnd& end) override {

@@ -33,9 +33,10 @@ struct StoryWriterOptions {
   // It must not use the writer.
   std::function<bool(StoryId)> accept_story;
   bool waits_for_reopening = false;  // See AppendRequest.
-  // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`. If it returns false, the
-  // request waits for a later call of flush_events. It must not use the writer.
-  std::function<bool(Timestamp lowest_stamp)> accept_attempt;
+  // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`, and has only events among the
+  // writer's first `end_index`. If it returns false, the request waits for a later call of flush_events. It must not
+  // use the writer. With it, a request first waits for its connection, so that an unreachable keeper causes no attempt.
+  std::function<bool(Timestamp lowest_stamp, uint64_t end_index)> accept_attempt;
   std::optional<ClaimHolder> claim{};  // See WriterOptions.
   WriterId writer_id{};                // Random unless it is set. No other writer may have had it.
 };

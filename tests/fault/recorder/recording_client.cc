@@ -61,6 +61,7 @@ void RecordingClient::start_append(const Writer& writer, AppendRecord append, st
   if (!operation_id.empty()) event.operation_id = operation_id;
   if (append.supplied_timestamp != kNoTimestamp) event.timestamp = append.supplied_timestamp;
   append.observed_timestamp = observed_timestamp_;
+  std::ignore = writer.take_failures();  // Continues after a timeout, which the callbacks have recorded.
   writer.append(event, [this, success_count, append = std::move(append)](const AppendResult& result) mutable {
     if (append.operation_id.empty()) append.operation_id = result ? result->operation_id : result.error().operation_id;
     if (result) {

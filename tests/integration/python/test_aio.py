@@ -151,3 +151,20 @@ def test_claim_calls_are_coroutine_functions_that_raise_when_awaited(run_with_st
         assert [type(error) for error in errors] == [storylog.InvalidArgumentError] * 2
 
     run_with_story(run_scenario)
+
+
+def test_a_cancelled_append_that_waits_for_buffer_space_is_stored(cluster, signal_keepers):
+    async def append_events():
+        async with storylog.aio.connect(cluster.endpoint) as client:
+            story = client.story("lab/run")
+            async with story.writer(max_buffered_bytes=1) as writer:
+                signal_keepers(signal.SIGSTOP)
+                await writer.append(0)
+                for index in range(1, 5):
+                    task = asyncio.create_task(writer.append(index))
+                    await asyncio.sleep(0)
+                    assert task.cancel()
+                signal_keepers(signal.SIGCONT)
+            return await story.replay(wait=60, timeout=60)
+
+    assert [event.json() for event in asyncio.run(append_events()).events] == list(range(5))

@@ -119,3 +119,42 @@ def test_interrupt_ends_a_blocked_flush_and_reports_the_events(cluster, signal_k
     _, error_output = process.communicate(timeout=60)  # The writer's own timeout is 120 s.
     assert process.returncode == -signal.SIGINT
     assert "OUTCOME_UNKNOWN" in error_output
+
+
+def test_a_child_that_changes_the_start_method_flushes(run_program, story):
+    run_program("""
+        def run_trial():
+            global writer
+            multiprocessing.set_start_method("spawn", force=True)
+            writer = storylog.connect().story(sys.argv[1]).writer()
+            for index in range(1000):
+                writer.append(index, kind="step")
+
+        child = multiprocessing.get_context("fork").Process(target=run_trial)
+        child.start()
+        child.join()
+    """)
+    assert len(story.replay(kinds="step", wait=60).events) == 1000
+
+
+def test_a_child_with_the_process_id_of_its_parent_exits(run_program, story):
+    if subprocess.run(["unshare", "--pid", "true"], check=False).returncode != 0:
+        pytest.skip("this user cannot create a PID namespace")
+    run_program("""
+        import ctypes, logging
+
+        def run_as_first_process():
+            assert ctypes.CDLL(None).unshare(0x20000000) == 0  # CLONE_NEWPID
+            if child_id := os.fork():
+                os._exit(os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]))
+            assert ctypes.CDLL(None).prctl(1, 9) == 0  # Ends with its parent.
+
+        run_as_first_process()
+        handler = storylog.LoggingHandler(storylog.connect().story(sys.argv[1]))
+        logging.getLogger().addHandler(handler)
+        logging.error("parent")
+        handler.flush()
+        run_as_first_process()
+        logging.error("child")
+    """)
+    assert [event.json()["message"] for event in story.replay(kinds="log", wait=60).events] == ["parent", "child"]

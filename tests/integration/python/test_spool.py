@@ -1,6 +1,7 @@
 """Writers with a spool, and `storylog spool flush`. A port that does not listen stands for a stopped cluster."""
 
 import asyncio
+import contextlib
 import fcntl
 import functools
 import json
@@ -333,9 +334,14 @@ def test_a_spool_does_not_store_an_expired_event_again(
     cluster, signal_keepers, start_job, story, spool, has_noticed_outage
 ):
     body = f"""
+        import pathlib
         writer.append("opens the connection").result()
         input("connected\\n")
+        (header_path,) = pathlib.Path(os.environ["STORYLOG_SPOOL_DIRECTORY"]).glob("*.spool")
+        header = header_path.read_bytes()
         writer.append(0, kind="step", operation_id="step-0")
+        while header_path.read_bytes() == header:  # Until it records the attempt.
+            os.sched_yield()
         if {has_noticed_outage}:
             writer.flush()
             writer.append(1, kind="step")
@@ -357,6 +363,82 @@ def test_a_spool_does_not_store_an_expired_event_again(
         assert json.loads(refusal_path.read_text())["event"]["operation_id"] == "step-0"
         steps = client.story(story.path).replay(kinds="step", wait=60, timeout=60).events
         assert [event.json() for event in steps] == [1] * has_noticed_outage
+
+
+def test_the_events_of_a_job_that_is_killed_early_in_an_outage_outlast_the_retention(cluster, start_job, story, spool):
+    body = """
+        import time
+        writer.append("opens the connection").result()
+        input("connected\\n")
+        for index in range(100):
+            writer.append(index, kind="step")
+            time.sleep(0.005)
+        os._exit(0)
+    """
+    job = start_job(cluster.endpoint, body)
+    assert job.stdout.readline() == "connected\n"
+    cluster.stop_nodes()
+    job.communicate("\n")
+    cluster.run_local_command("start")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        drop_operation_ids(client, story.path)
+        assert client.flush_spool(spool, timeout=60).stored_count == 100
+
+
+def test_flush_raises_for_a_timestamp_that_an_outage_has_delayed(cluster, story, spool):
+    with storylog.connect(cluster.endpoint) as client:
+        writer = client.story(story.path).writer(spool_directory=spool)
+        timestamp = writer.append(0).result().timestamp
+        cluster.stop_nodes()
+        future = writer.append(1, timestamp=timestamp)
+        writer.flush()
+        cluster.run_local_command("start")
+        with pytest.raises(storylog.OutsideAcceptanceWindowError):
+            future.result()
+        with pytest.raises(storylog.OutsideAcceptanceWindowError):
+            writer.flush()
+
+
+@pytest.mark.parametrize("owner_change", ["mode", "user", "directory"])
+def test_a_file_of_refused_events_that_is_not_private_gets_no_payload(story, spool, owner_change):
+    if owner_change == "user" and os.geteuid() != 0:
+        pytest.skip("only root can give a file to another user")
+
+    def refuse_event(payload):
+        writer = story.writer(spool_directory=spool)
+        writer.append(payload, timestamp=1)
+        future = writer.append("valid")
+        with pytest.raises(storylog.OutsideAcceptanceWindowError):
+            writer.flush()
+        assert future.done()
+
+    refuse_event("first")
+    (foreign_path,) = spool.glob("*.refused.jsonl")
+    if owner_change == "directory":
+        foreign_path.unlink()
+        foreign_path.mkdir()
+    else:
+        os.chown(foreign_path, 61001, 61001) if owner_change == "user" else foreign_path.chmod(0o666)
+    refuse_event("private")
+    (own_path,) = set(spool.glob("*.refused.jsonl")) - {foreign_path}
+    assert json.loads(own_path.read_text())["event"]["payload"] == "private"
+    assert stat.S_IMODE(own_path.stat().st_mode) == 0o600
+
+
+def test_locked_logs_of_many_stories_do_not_keep_another_from_being_sent(leave_events, client, chronicle_name, spool):
+    leave_events({f"{chronicle_name}/locked-{index}": make_events(1) for index in range(20)})
+    with contextlib.ExitStack() as stack:
+        for header_path in spool.glob("*.spool"):
+            sender_lock = struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0)
+            fcntl.fcntl(stack.enter_context(header_path.open("r+b")), fcntl.F_OFD_SETLK, sender_lock)
+        leave_events({f"{chronicle_name}/unlocked": make_events(1)})
+
+        def is_sent():
+            with pytest.raises(storylog.UnavailableError) as caught:
+                client.flush_spool(spool, timeout=1)
+            return len(list(spool.glob("*.spool"))) == 20 and "unlocked" not in str(caught.value)
+
+        wait_until(is_sent)
 
 
 def test_events_that_were_never_sent_outlast_the_retention(client, leave_events, story, flush_spool):
@@ -554,7 +636,7 @@ def test_a_full_spool_refuses_events_after_the_timeout(unreachable_endpoint, sto
         future = writer.append(bytes(1000))
     with pytest.raises(storylog.OverloadedError, match="max_spool_bytes=2500") as caught:
         writer.append("refused")
-    assert [event.payload for event in caught.value.failed_events] == [b"refused"]
+    assert not caught.value.failed_events  # A handler resends those, and then repeats the append.
     client.close(timeout=0)
     with pytest.raises(storylog.OutcomeUnknownError, match="spool"):
         future.result()
@@ -570,7 +652,8 @@ def test_a_failed_disk_write_refuses_only_its_event(start_job, shared_cluster, s
                 writer.append(index)
             except storylog.StorylogError as error:
                 assert "cannot write to the spool" in str(error)
-                print(int(error.failed_events[0].payload))
+                assert not error.failed_events
+                print(index)
     """
     job = start_job(shared_cluster.endpoint, body)
     refused_values = set(map(int, job.communicate()[0].split()))

@@ -1,11 +1,13 @@
 """`storylog spool flush --watch`, and the systemd unit and Slurm epilog that send a killed job's last events."""
 
+import fcntl
 import getpass
 import json
 import os
 import shutil
 import signal
 import socket
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -14,6 +16,7 @@ import pytest
 
 import storylog
 from support.cli import BUILD_DIRECTORY
+from support.waiting import wait_until
 
 DEPLOY_DIRECTORY = Path(__file__).parents[3] / "deploy"
 PROGRAM = BUILD_DIRECTORY / "bin/storylog"
@@ -54,6 +57,22 @@ def test_watcher_sends_the_events_of_each_killed_job(shared_cluster, story, tmp_
                 assert json.loads(watcher.stdout.readline())["stored_count"] == 1
         finally:
             watcher.terminate()
+    assert [event.payload for event in story.replay().events] == [b"first", b"second"]
+
+
+def test_watcher_does_not_wait_for_another_story(shared_cluster, client, story, tmp_path):
+    run_killed_job(client.story(f"{story.path}-locked"), tmp_path, "waits")
+    (header_path,) = tmp_path.glob("*.spool")
+    command = [PROGRAM, "spool", "flush", "--watch", "--directory", tmp_path, "--timeout", "1h"]
+    with header_path.open("r+b") as header:
+        fcntl.fcntl(header, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0))
+        with subprocess.Popen(command, env={"STORYLOG_ENDPOINT": shared_cluster.endpoint}) as watcher:
+            try:
+                for payload in ("first", "second"):
+                    run_killed_job(story, tmp_path, payload)
+                    wait_until(lambda: list(tmp_path.glob("*.spool")) == [header_path])
+            finally:
+                watcher.terminate()
     assert [event.payload for event in story.replay().events] == [b"first", b"second"]
 
 

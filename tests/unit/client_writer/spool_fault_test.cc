@@ -47,7 +47,7 @@ class SpoolFaultRun final : FakeCluster, SpoolObserver, WorkerPool {
   // Returns whether the spool is sent.
   bool run_next_sender(Duration max_duration) {
     simulator.run_for(1s);
-    if (draw_below(2) == 0) std::ofstream(header_path_, std::ios::trunc) << synced_header_.value();
+    if (draw_below(2) == 0) lose_power();
     const BacklogSender sender(session_, *this, list_spool(directory_.get_path(), "")->ended_logs, false, *this);
     simulator.run_for(Duration(draw_below(max_duration.count())));
     return !std::filesystem::exists(header_path_);
@@ -63,6 +63,12 @@ class SpoolFaultRun final : FakeCluster, SpoolObserver, WorkerPool {
  private:
   uint64_t draw_below(uint64_t limit) { return session_.get_runtime().generate_random() % limit; }
   std::string read_header() const { return *read_file_start(header_path_, kKiB); }
+
+  // A new inode stands for the reboot. The old one keeps a name, so that its number is not reused.
+  void lose_power() {
+    std::filesystem::rename(header_path_, fmt::format("{}/{}", std::string(directory_.get_path()), ++boot_count_));
+    std::ofstream(header_path_) << synced_header_.value();
+  }
 
   // Without that horizon, the event would be stored again if a retention had dropped its id.
   void check_retry_horizon(const EventView& event, const AppendRequest& request) {
@@ -97,6 +103,7 @@ class SpoolFaultRun final : FakeCluster, SpoolObserver, WorkerPool {
   uint32_t request_event_index_ = 0;
   std::map<size_t, WriterId> storing_writers_;  // By event index.
   size_t retry_count_ = 0;
+  size_t boot_count_ = 0;
 };
 
 TEST(SpoolFaultTest, EachRetryOfALaterSenderHasAHorizonBelowTheStoredEvent) {

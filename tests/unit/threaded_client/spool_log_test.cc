@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 
 #include <filesystem>
+#include <fstream>
 #include <functional>
 
 #include "client/spool/spool_listing.h"
@@ -13,6 +14,7 @@ namespace {
 
 std::optional<off_t> unreadable_offset;
 std::function<void()> before_next_unlink;
+bool fails_next_sync = false;
 
 }  // namespace
 
@@ -23,6 +25,12 @@ extern "C" ssize_t pread(int fd, void* buf, size_t nbytes, off_t offset) {
     return -1;
   }
   return ::syscall(SYS_pread64, fd, buf, nbytes, offset);
+}
+
+extern "C" int fdatasync(int fildes) {
+  if (!std::exchange(fails_next_sync, false)) return static_cast<int>(::syscall(SYS_fdatasync, fildes));
+  errno = EIO;
+  return -1;
 }
 
 extern "C" int unlink(const char* name) noexcept {
@@ -201,10 +209,51 @@ TEST_F(SpoolDirectoryTest, AListingRemovesADoneFileAfterADay) {
   EXPECT_TRUE(std::filesystem::is_empty(path_));
 }
 
-TEST_F(SpoolDirectoryTest, AllEventsOfAKilledWriterMayHaveBeenSent) {
+TEST_F(SpoolDirectoryTest, AFailedWriteFailsEachSyncUntilItsEventsAreSent) {
+  append_events(1);
+  const uint64_t first_end_offset = log_.get_end_offset();
+  append_events(1);
+  const uint64_t second_end_offset = log_.get_end_offset();
+  fails_next_sync = true;
+  EXPECT_FALSE(log_.sync_files());
+  append_events(1);
+  log_.save_sent_offset(first_end_offset);
+  const Result<void> synced = log_.sync_files();
+  ASSERT_FALSE(synced);
+  EXPECT_EQ(synced.error().code, ErrorCode::kDataLoss);
+  log_.save_sent_offset(second_end_offset);
+  EXPECT_TRUE(log_.sync_files());
+}
+
+TEST_F(SpoolDirectoryTest, AnExistingFileWithTheNameOfASegmentGetsNoEvent) {
+  append_events(kSegmentEventCount);
+  const std::string base_path = std::filesystem::path(log_.get_header_path()).replace_extension();
+  const std::string foreign_path = path_ + "/foreign";
+  std::ofstream(foreign_path).close();
+  std::filesystem::create_hard_link(foreign_path, fmt::format("{}.{:016x}.events", base_path, log_.get_end_offset()));
+  append_events(1);
+  EXPECT_EQ(std::filesystem::file_size(foreign_path), 0);
+  EXPECT_EQ(send_events(log_), kSegmentEventCount + 1);
+}
+
+TEST_F(SpoolDirectoryTest, OnlyTheAttemptedEventsOfAKilledWriterMayHaveBeenSent) {
+  uint64_t attempted_offset = 0;
+  for (int index = 0; index < 2; ++index) {
+    append_events(1);
+    attempted_offset = log_.get_end_offset();
+    log_.record_attempt({attempted_offset, Timestamp(5s)});
+  }
+  append_events(1);
+  EXPECT_EQ(acquire_ended_log()->get_attempted_range().end_offset, attempted_offset);
+}
+
+// A copy of the header stands for one that has survived a reboot, or that another host reads.
+TEST_F(SpoolDirectoryTest, AllEventsMayHaveBeenSentIfTheHeaderCanBeOutdated) {
   append_events(1);
   log_.record_attempt({log_.get_end_offset(), Timestamp(5s)});
   append_events(1);
+  std::filesystem::copy_file(log_.get_header_path(), path_ + "/copy");
+  std::filesystem::rename(path_ + "/copy", log_.get_header_path());
   const AttemptedRange range = acquire_ended_log()->get_attempted_range();
   EXPECT_EQ(range.end_offset, log_.get_end_offset());
   EXPECT_EQ(range.id_horizon, Timestamp(5s));
