@@ -51,8 +51,7 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& argume
   if (!arguments.backup_name) return open_archive(*options, runtime);
   Result<std::unique_ptr<ObjectStore>> location = open_backup_location(*options, runtime);
   Result<Backup> backup =
-      location ? load_backup(**location, *arguments.backup_name, find_configured_cluster(*options, runtime))
-               : location.error();
+      location ? load_named_backup(**location, *arguments.backup_name, *options, runtime) : location.error();
   if (!backup) return backup.error();
   return std::make_unique<BackupStore>(OpenBackup{std::move(*location), std::move(backup->objects)});
 }
@@ -76,9 +75,17 @@ Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& o
   return create_partitioned_object_store(std::move(*members), LocationOwner::make_backups(), checks);
 }
 
-ClusterId find_configured_cluster(const ServerOptions& options, Runtime& runtime) {
+ArchiveIdentity identify_archive(const ServerOptions& options, Runtime& runtime) {
   const Result<ClusterId> cluster = find_archive_cluster(options.archive, runtime);
-  return cluster ? *cluster : ClusterId();
+  if (!cluster) return {};
+  const Result<std::unique_ptr<ObjectStore>> archive = open_archive(options, runtime);
+  return {*cluster, archive ? find_archived_cluster_record(**archive) : std::nullopt};
+}
+
+Result<Backup> load_named_backup(ObjectStore& location, const std::string& name, const ServerOptions& options,
+                                 Runtime& runtime) {
+  return load_backup(location, name,
+                     name == kLatestBackupName ? identify_archive(options, runtime) : ArchiveIdentity());
 }
 
 ExitStatus report_archive_error(const Error& error, Output& output) {

@@ -8,6 +8,7 @@
 
 #include "cli/command.h"
 #include "recovery/archive_verification.h"
+#include "recovery/backup/backup_selection.h"
 #include "runtime/runtime.h"
 #include "server/server_options.h"
 
@@ -36,8 +37,11 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ServerOptions& options, 
 // Contacts no server.
 Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& options, Runtime& runtime,
                                                           MarkerChecks checks = MarkerChecks::kEachRequest);
-// Returns the cluster of the configured archive, or zero if that is unknown.
-ClusterId find_configured_cluster(const ServerOptions& options, Runtime& runtime);
+// Returns as much as can be read of the configured archive.
+ArchiveIdentity identify_archive(const ServerOptions& options, Runtime& runtime);
+// `name` may be kLatestBackupName, which depends on the configured archive.
+Result<Backup> load_named_backup(ObjectStore& location, const std::string& name, const ServerOptions& options,
+                                 Runtime& runtime);
 
 // Reports kInvalidArgument as a usage error.
 ExitStatus report_archive_error(const Error& error, Output& output);

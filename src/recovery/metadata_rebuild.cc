@@ -34,13 +34,6 @@ bool has_reported(const RecoveryInput& input, std::string_view node_name) {
 }
 
 // Returns an empty record if `mirror` has no valid one.
-ClusterRecord decode_cluster_record(const MirrorObject& mirror) {
-  const auto entry = mirror.values.find(kClusterKey);
-  if (entry == mirror.values.end()) return {};
-  const Result<ClusterRecord> record = deserialize_versioned<ClusterRecord>(entry->second);
-  return record ? *record : ClusterRecord{};
-}
-
 class MetadataRebuild {
  public:
   explicit MetadataRebuild(RecoveryInput input)
@@ -412,6 +405,13 @@ class MetadataRebuild {
 };
 
 }  // namespace
+
+ClusterRecord decode_cluster_record(const MirrorObject& mirror) {
+  const auto entry = mirror.values.find(kClusterKey);
+  if (entry == mirror.values.end()) return {};
+  const Result<ClusterRecord> record = deserialize_versioned<ClusterRecord>(entry->second);
+  return record ? *record : ClusterRecord{};
+}
 
 void RecoveryInput::offer_mirror(std::optional<MirrorObject> offered) {
   if (!offered) return;

@@ -49,4 +49,7 @@ struct RecoveryOutput {
 //   deletions in the registries of `archive`, which may be null, are applied. Only that step performs I/O, and blocks.
 Result<RecoveryOutput> rebuild_metadata(RecoveryInput input, ObjectStore* archive);
 
+// Returns an empty record if `mirror` has no readable one.
+ClusterRecord decode_cluster_record(const MirrorObject& mirror);
+
 }  // namespace storylog

@@ -39,7 +39,7 @@ using OtherTypes =
                          BalancerLease, ArchiveRecord, EmptyTailList, FileSummary, ArchiveScrubState, ClusterRecord,
                          MirrorObject, NodeReport, ReportHeader, LostNodes, RecoverySeal, RecoveryProgress,
                          RecordedEpochs, SegmentFileTable, SegmentIndex, BackupManifest, BackupIndex, DeletionIntent,
-                         RetiredIds, RetiredPaths>;
+                         DeletionRecord, RetiredIds, RetiredPaths>;
 
 // Has one line for each struct: its name, its method, its fields, and the encoding of a value that follows from the
 // field numbers. A nested struct is empty in that value, since it has its own line.

@@ -39,9 +39,16 @@ ExitStatus run_backup_command(const BackupArguments& arguments, Output& output) 
   return status ? *status : report_archive_error(status.error(), output);
 }
 
-json::object encode_backup(const std::string& name, const BackupManifest& manifest) {
+// Zero, which stands for the original cluster, is a restore id too. It is unknown only in a damaged backup.
+std::string format_restore_id(ObjectStore& location, const BackupManifest& manifest) {
+  const Result<Lineage> lineage = read_lineage(location, manifest);
+  return lineage ? fmt::format("{:016x}", lineage->last_restore) : "unknown";
+}
+
+json::object encode_backup(ObjectStore& location, const std::string& name, const BackupManifest& manifest) {
   return {{"name", name},
           {"cluster_id", fmt::format("{:016x}", manifest.cluster)},
+          {"restore_id", format_restore_id(location, manifest)},
           {"created_at", format_timestamp(manifest.created_at)},
           {"metadata_time", format_timestamp(manifest.metadata_time)},
           {"verified_through", format_timestamp(manifest.verified_through)},
@@ -69,7 +76,7 @@ Result<ExitStatus> run_create(const BackupContext& context) {
   if (!created) return created.error();
   const Backup& backup = created->backup;
   write_losses(created->losses, output);
-  json::object summary = encode_backup(backup.name, backup.manifest);
+  json::object summary = encode_backup(location, backup.name, backup.manifest);
   summary.insert({{"copied_object_count", created->copied_object_count}, {"copied_bytes", created->copied_bytes}});
   if (!created->losses.empty()) {
     return output.report_error(
@@ -88,21 +95,26 @@ Result<ExitStatus> run_list(const BackupContext& context) {
   const Result<std::vector<std::string>> names = list_backup_names(context.location);
   if (!names) return names.error();
   Output& output = context.output;
-  Table table = {{"NAME", "CLUSTER", "VERIFIED THROUGH", "OBJECTS", "BYTES", "LOST OBJECTS"}};
+  Table table = {{"NAME", "CLUSTER", "RESTORE", "VERIFIED THROUGH", "OBJECTS", "BYTES", "LOST OBJECTS"}};
   std::optional<Error> first_error;
+  std::vector<ListedBackup> backups;
   for (const std::string& name : *names) {
-    const Result<BackupManifest> manifest = read_backup_manifest(context.location, name);
-    if (!manifest && manifest.error().code == ErrorCode::kNotFound) continue;  // It was deleted meanwhile.
-    if (!manifest) {
-      if (!first_error) first_error = manifest.error();
-      if (output.is_json()) output.write_json({{"name", name}, {"cause", manifest.error().message}});
-      table.push_back({name, "unreadable", "", "", "", ""});
+    Result<BackupManifest> manifest = read_backup_manifest(context.location, name);
+    if (manifest) backups.push_back({name, std::move(*manifest)});
+    if (manifest || manifest.error().code == ErrorCode::kNotFound) continue;  // The latter was deleted meanwhile.
+    if (!first_error) first_error = manifest.error();
+    if (output.is_json()) output.write_json({{"name", name}, {"cause", manifest.error().message}});
+    table.push_back({name, "unreadable", "", "", "", "", ""});
+  }
+  sort_by_age(backups);
+  for (const auto& [name, manifest] : backups) {
+    if (output.is_json()) {
+      output.write_json(encode_backup(context.location, name, manifest));
       continue;
     }
-    if (output.is_json()) output.write_json(encode_backup(name, *manifest));
-    table.push_back({name, fmt::format("{:016x}", manifest->cluster), format_timestamp(manifest->verified_through),
-                     std::to_string(manifest->object_count), std::to_string(manifest->size_bytes),
-                     std::to_string(manifest->lost_object_count)});
+    table.push_back({name, fmt::format("{:016x}", manifest.cluster), format_restore_id(context.location, manifest),
+                     format_timestamp(manifest.verified_through), std::to_string(manifest.object_count),
+                     std::to_string(manifest.size_bytes), std::to_string(manifest.lost_object_count)});
   }
   if (!output.is_json()) output.write_table(std::move(table));
   return first_error ? output.report_error(*first_error) : ExitStatus::kSuccess;
@@ -110,13 +122,13 @@ Result<ExitStatus> run_list(const BackupContext& context) {
 
 Result<ExitStatus> run_verify(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
-  const Result<Backup> backup = load_backup(location, arguments.name, find_configured_cluster(options, runtime));
+  const Result<Backup> backup = load_named_backup(location, arguments.name, options, runtime);
   const Result<BackupVerification> result = backup ? verify_backup(location, *backup) : backup.error();
   if (!result) return result.error();
   const ArchiveVerification& report = result->archive;
   write_damaged_keys(result->damaged_keys, output);
   write_losses(report.losses, output);
-  json::object summary = encode_backup(backup->name, backup->manifest);
+  json::object summary = encode_backup(location, backup->name, backup->manifest);
   summary["lost_object_count"] = report.losses.size();
   summary["verified_through"] = format_timestamp(report.verified_through);
   summary.insert({{"intact_object_count", report.object_count}, {"damaged_object_count", result->damaged_keys.size()}});
@@ -136,19 +148,28 @@ Result<ExitStatus> run_verify(const BackupContext& context) {
 
 Result<ExitStatus> run_restore(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
-  const Result<Backup> backup = load_backup(location, arguments.name, find_configured_cluster(options, runtime));
+  const Result<Backup> backup = load_named_backup(location, arguments.name, options, runtime);
   const Result<std::vector<std::string>> paths = backup ? list_backup_stories(location, *backup) : backup.error();
   const Result<RestoredBackup> result =
       paths ? restore_backup(location, *backup, options.archive, runtime, arguments.restore) : paths.error();
   if (!result) return result.error();
   write_damaged_keys(result->damaged_keys, output);
   const BackupManifest& manifest = backup->manifest;
-  json::object summary = encode_backup(backup->name, manifest);
+  json::object summary = encode_backup(location, backup->name, manifest);
   summary.insert({{"story_count", paths->size()},
                   {"copied_object_count", result->copied_object_count},
                   {"copied_bytes", result->copied_bytes},
                   {"damaged_object_count", result->damaged_keys.size()},
                   {"finished", result->is_finished}});
+  if (!result->replaced_losses.empty()) {
+    write_losses(result->replaced_losses, output);
+    return output.report_error(
+        make_error(ErrorCode::kDataLoss,
+                   "the archive was left unchanged, because it may have the events of {} objects that backup {} lacks; "
+                   "repeat the command with another backup, or with --allow-damage",
+                   result->replaced_losses.size(), backup->name),
+        summary);
+  }
   if (!result->is_finished) {
     return output.report_error(
         make_error(ErrorCode::kDataLoss,
@@ -171,7 +192,7 @@ Result<ExitStatus> run_delete(const BackupContext& context) {
   DeletionRequest request = context.arguments.deletion;
   if (request.kept_count == 0U) return Error{ErrorCode::kInvalidArgument, "--keep-last must be at least 1"};
   if (std::ranges::count(request.names, kLatestBackupName) > 0)
-    request.cluster = find_configured_cluster(context.options, context.runtime);
+    request.archive = identify_archive(context.options, context.runtime);
   request.random_bits = context.runtime.generate_random();
   const Result<DeletedBackups> deleted = delete_backups(context.location, request);
   if (!deleted) return deleted.error();
@@ -214,7 +235,8 @@ void declare_backup_commands(Command& root) {
   Command& deletion = group.add_subcommand("delete", "Delete backups, and the objects that no remaining backup has");
   DeletionRequest& request = set_backup_action<run_delete>(deletion).deletion;
   deletion.add_option("names", request.names, "Names that `backup list` prints");
-  deletion.add_option("--keep-last", request.kept_count, "Delete all but this many of each cluster's newest backups");
+  deletion.add_option("--keep-last", request.kept_count,
+                      "Delete all but this many of the newest backups of each cluster and restore");
 }
 
 const CommandRegistration kRegistration(declare_backup_commands);

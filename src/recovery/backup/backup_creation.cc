@@ -3,10 +3,12 @@
 #include "core/logging.h"
 #include "metadata/keys.h"
 #include "recovery/archived_metadata.h"
+#include "recovery/backup/backup_selection.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/pack_backup.h"
 #include "recovery/metadata_image.h"
+#include "recovery/metadata_rebuild.h"
 #include "recovery/pack_search.h"
 #include "recovery/read_cache_store.h"
 #include "storage/object_keys.h"
@@ -78,6 +80,7 @@ class BackupPass {
   Result<void> copy_archive() {
     if (auto locked = lock_.acquire(); !locked) return locked;
     if (auto listed = list_stored_objects(); !listed) return listed;
+    result_.backup.manifest.created_at = request_.get_wall_time();
     // The metadata and the tails come first, so every object that they refer to is in the listings, or has been
     // deleted.
     if (auto copied = copy_metadata(); !copied) return copied;
@@ -92,7 +95,9 @@ class BackupPass {
     // Shared objects become packs, and never the reverse.
     Result<MirrorObject> mirror = load_copied_mirror();
     if (!mirror) return mirror.error();
-    if (auto copied = copy_packs(mirror->values); !copied) return copied;
+    const ClusterRecord cluster = decode_cluster_record(*mirror);
+    result_.backup.manifest.last_restore = cluster.last_restore;
+    if (auto copied = copy_packs(mirror->values, cluster); !copied) return copied;
     result_.has_finished_pass = true;
     if (auto checked = check_history(std::move(*mirror)); !checked) return checked;
     Result<ArchiveVerification> report = check_completeness();
@@ -109,7 +114,6 @@ class BackupPass {
     Backup& backup = result_.backup;
     const Result<std::vector<std::string>> names = list_backup_names(location_);
     if (!names) return names.error();
-    backup.manifest.created_at = request_.get_wall_time();
     backup.manifest.lost_object_count = result_.losses.size();
     backup.name = make_backup_name(*names, backup.manifest.created_at, request_.random_bits);
     Result<void> status = archive_.check_mounted();
@@ -189,17 +193,17 @@ class BackupPass {
   }
 
   // Without a readable backup of the cluster, the pass finds the stored packs by listing them.
-  Result<BackupObjects> load_previous_objects() {
+  Result<BackupObjects> load_previous_objects(const ClusterRecord& cluster) {
     if (request_.copies_all) return BackupObjects();
-    Result<Backup> previous = load_backup(location_, std::string(kLatestBackupName), request_.cluster);
+    Result<Backup> previous = load_backup(location_, std::string(kLatestBackupName), {request_.cluster, cluster});
     if (!previous && previous.error().code == ErrorCode::kUnavailable) return previous.error();
     return previous ? std::move(previous->objects) : BackupObjects();
   }
 
-  Result<void> copy_packs(const MetadataValues& values) {
+  Result<void> copy_packs(const MetadataValues& values, const ClusterRecord& cluster) {
     const Result<std::vector<StoryId>> listed_stories = list_pack_stories(archive_);
     if (!listed_stories) return listed_stories.error();
-    const Result<BackupObjects> previous_objects = load_previous_objects();
+    const Result<BackupObjects> previous_objects = load_previous_objects(cluster);
     if (!previous_objects) return previous_objects.error();
     // The location may have packs of a story whose directory the archive has lost.
     std::set<StoryId> ids(listed_stories->begin(), listed_stories->end());

@@ -13,44 +13,101 @@ namespace {
 
 constexpr size_t kMaxIntentKeyCount = 1000;  // The intent of an interrupted call stays forever.
 
+using DeletionRecords = std::map<std::string, DeletionRecord>;
+
 struct DeletionPlan {
+  DeletionRecord named;
   std::set<std::string> deleted_names;
   std::map<std::string, BackupObject> kept_objects;  // By stored key. Without those that subtree indexes list.
 };
 
-Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRequest& request) {
-  Result<std::vector<std::string>> names = list_backup_names(location);
-  if (!names) return names.error();
-  DeletionPlan plan;
-  for (const std::string& name : request.names) {
-    const Result<std::string> resolved_name = resolve_backup_name(location, *names, name, request.cluster);
-    if (!resolved_name) return resolved_name.error();
-    if (name == kLatestBackupName && request.cluster) {
-      const Result<BackupManifest> manifest = read_backup_manifest(location, *resolved_name);
-      if (!manifest) return manifest.error();
-      if (manifest->cluster != request.cluster)
-        return make_error(ErrorCode::kNotFound, "the location has no backup of cluster {:016x}", request.cluster);
-    }
-    plan.deleted_names.insert(*resolved_name);
+// Sets the members of `named` that describe kLatestBackupName.
+Result<void> resolve_latest_name(ObjectStore& location, const std::vector<std::string>& names,
+                                 const DeletionRecords& unfinished, const ArchiveIdentity& archive,
+                                 DeletionRecord& named) {
+  for (const auto& [key, record] : unfinished) {
+    if (record.latest_name.empty() || !archive.may_have_lineage({record.cluster, record.last_restore})) continue;
+    named = {.latest_name = record.latest_name, .cluster = record.cluster, .last_restore = record.last_restore};
+    return {};
   }
-  std::map<ClusterId, uint64_t> kept_counts;
-  std::ranges::reverse(*names);
+  const Result<std::string> name = resolve_backup_name(location, names, std::string(kLatestBackupName), archive);
+  const Result<BackupManifest> manifest = name ? read_backup_manifest(location, *name) : name.error();
+  const Result<Lineage> lineage = manifest ? read_lineage(location, *manifest) : manifest.error();
+  if (!lineage) return lineage.error();
+  if (!archive.may_have_lineage(*lineage)) {
+    return make_error(ErrorCode::kNotFound, "the location has no backup of cluster {:016x}{}", archive.cluster,
+                      lineage->cluster == archive.cluster ? " since its last restore" : "");
+  }
+  named = {.latest_name = *name, .cluster = lineage->cluster, .last_restore = lineage->last_restore};
+  return {};
+}
+
+Result<DeletionRecord> resolve_names(ObjectStore& location, std::vector<std::string> names,
+                                     const DeletionRecords& unfinished, const DeletionRequest& request) {
+  DeletionRecord named;
+  if (std::ranges::count(request.names, kLatestBackupName) > 0) {
+    if (auto resolved = resolve_latest_name(location, names, unfinished, request.archive, named); !resolved)
+      return resolved.error();
+  }
+  for (const auto& [key, record] : unfinished) names.insert(names.end(), record.names.begin(), record.names.end());
+  for (const std::string& name : request.names) {
+    const Result<std::string> resolved_name =
+        resolve_backup_name(location, names, name == kLatestBackupName ? named.latest_name : name, {});
+    if (!resolved_name) return resolved_name.error();
+    named.names.push_back(*resolved_name);
+  }
+  return named;
+}
+
+Error make_unknown_backup_error(const std::string& name, const Error& cause) {
+  return make_error(cause.code, "nothing was deleted, because the objects of backup {} are unknown: {}", name,
+                    cause.message);
+}
+
+Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRecords& unfinished,
+                                   const DeletionRequest& request) {
+  const Result<std::vector<std::string>> names = list_backup_names(location);
+  Result<DeletionRecord> named = names ? resolve_names(location, *names, unfinished, request) : names.error();
+  if (!named) return named.error();
+  DeletionPlan plan{*named, {named->names.begin(), named->names.end()}};
+  std::vector<ListedBackup> backups;
   for (const std::string& name : *names) {
     if (plan.deleted_names.contains(name)) continue;
-    const Result<BackupManifest> manifest = read_backup_manifest(location, name);
-    if (manifest && request.kept_count && ++kept_counts[manifest->cluster] > *request.kept_count) {
-      plan.deleted_names.insert(name);
-      continue;
+    Result<BackupManifest> manifest = read_backup_manifest(location, name);
+    if (!manifest) return make_unknown_backup_error(name, manifest.error());
+    backups.push_back({name, std::move(*manifest)});
+  }
+  sort_by_age(backups);
+  std::ranges::reverse(backups);
+  std::map<Lineage, uint64_t> kept_counts;
+  for (const auto& [name, manifest] : backups) {
+    if (request.kept_count) {
+      const Result<Lineage> lineage = read_lineage(location, manifest);
+      if (!lineage) return make_unknown_backup_error(name, lineage.error());
+      if (++kept_counts[*lineage] > *request.kept_count) {
+        plan.deleted_names.insert(name);
+        continue;
+      }
     }
-    const Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();
-    if (!objects) {
-      return make_error(objects.error().code, "nothing was deleted, because the objects of backup {} are unknown: {}",
-                        name, objects.error().message);
-    }
-    for (const BackupObject& index : manifest->indexes) plan.kept_objects.emplace(index.make_stored_key(), index);
+    const Result<BackupObjects> objects = read_backup_objects(location, manifest);
+    if (!objects) return make_unknown_backup_error(name, objects.error());
+    for (const BackupObject& index : manifest.indexes) plan.kept_objects.emplace(index.make_stored_key(), index);
     for (const auto& [key, object] : *objects) plan.kept_objects.emplace(object.make_stored_key(), object);
   }
   return plan;
+}
+
+// Deletes the records whose backups the command has all named. The one with its `latest` goes last, because a
+// repetition without it would select another backup.
+Result<void> delete_finished_records(ObjectStore& location, const DeletionRecords& records,
+                                     const std::string& own_key) {
+  const std::vector<std::string>& names = records.at(own_key).names;
+  const auto is_named = [&](const std::string& name) { return std::ranges::count(names, name) > 0; };
+  for (const auto& [key, record] : records) {
+    if (key == own_key || !std::ranges::all_of(record.names, is_named)) continue;
+    if (auto deleted = location.delete_object(key); !deleted) return deleted;
+  }
+  return location.delete_object(own_key);
 }
 
 Result<std::vector<ObjectInfo>> list_unused_objects(ObjectStore& location, const BackupPart& kept) {
@@ -90,8 +147,12 @@ Result<void> delete_batch(ObjectStore& location, BackupLock& lock, uint64_t id, 
 Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request) {
   BackupLock lock(location, BackupLock::Kind::kDeletion, request.random_bits, request.lock_lease);
   if (auto locked = lock.acquire(); !locked) return locked.error();
-  Result<DeletionPlan> plan = plan_deletion(location, request);
+  Result<DeletionRecords> records = read_deletion_records(location);
+  Result<DeletionPlan> plan = records ? plan_deletion(location, *records, request) : records.error();
   if (!plan) return plan.error();
+  const Result<std::string> record_key =
+      request.names.empty() ? std::string() : write_deletion_record(location, plan->named);
+  if (!record_key) return record_key.error();
   // The manifests go first, so an interruption leaves no backup without its objects.
   for (const std::string& name : plan->deleted_names) {
     if (auto deleted = delete_backup_manifest(location, name); !deleted) return deleted.error();
@@ -115,6 +176,10 @@ Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionReque
   });
   if (status) status = lock.check_held();
   if (status) status = delete_temporary_manifests(location);
+  if (status && !record_key->empty()) {
+    records->emplace(*record_key, plan->named);
+    status = delete_finished_records(location, *records, *record_key);
+  }
   if (!status) return status.error();
   return result;
 }

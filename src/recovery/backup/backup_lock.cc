@@ -83,7 +83,10 @@ Result<void> BackupLock::renew_lease() {
 
 Result<void> BackupLock::wait_for_holders(const std::vector<ObjectInfo>& objects) {
   std::map<std::string, std::optional<Observation>> holders;
-  for (const ObjectInfo& object : objects) holders[object.key];
+  for (const ObjectInfo& object : objects) {
+    const std::string_view key = get_final_key(object.key);
+    if (matches_key_pattern(key.substr(key.rfind('/') + 1), "################")) holders[object.key];
+  }
   while (true) {
     for (auto holder = holders.begin(); holder != holders.end();) {
       const Result<bool> is_released = poll_holder(holder->first, holder->second);

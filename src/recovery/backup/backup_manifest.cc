@@ -18,6 +18,7 @@ constexpr std::string_view kHashPattern = ".################################";
 constexpr std::string_view kDamagedSuffix = ".damaged";
 constexpr std::string_view kCopySuffix = ".copy-";
 constexpr std::string_view kIntentPrefix = "deletions/";
+constexpr std::string_view kDeletionRecordPrefix = "deleted-backups/";
 constexpr size_t kHexDigitCount = 16;  // Of a uint64.
 constexpr size_t kMaxObjectsPerIndex = 100'000;
 
@@ -38,25 +39,21 @@ Result<Record> read_record(ObjectStore& location, const std::string& key, uint64
   return make_error(record.error().code, "cannot read {}: {}", key, record.error().message);
 }
 
-Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<std::string>& names,
-                                       ClusterId cluster) {
-  std::map<ClusterId, std::string> latest_names;
-  for (size_t index = names.size(); index-- > 0;) {
-    const Result<BackupManifest> manifest = read_backup_manifest(location, names[index]);
-    if (!manifest && !latest_names.empty() && manifest.error().code == ErrorCode::kNotFound) continue;
-    if (!manifest) {
-      return make_error(manifest.error().code, "the latest backup is unknown, so give a name: {}",
-                        manifest.error().message);
-    }
-    if (manifest->cluster == cluster) return names[index];
-    latest_names.try_emplace(manifest->cluster, names[index]);
+// Returns the records at the keys PREFIX + ID.
+template <typename Record>
+Result<std::map<std::string, Record>> read_deletion_objects(ObjectStore& location, std::string_view prefix) {
+  const Result<std::vector<ObjectInfo>> objects = location.list_objects(std::string(prefix));
+  if (!objects) return objects.error();
+  std::map<std::string, Record> records;
+  for (const ObjectInfo& object : *objects) {
+    if (!matches_key_pattern(object.key.substr(prefix.size()), std::string(kHexDigitCount, '#'))) continue;
+    Result<Record> record = read_record<Record>(location, object.key, object.size_bytes);
+    if (record) records.emplace(object.key, std::move(*record));
+    if (record || record.error().code == ErrorCode::kNotFound) continue;
+    return make_error(record.error().code, "{}; if it is damaged, end every `storylog backup delete` and remove it",
+                      record.error().message);
   }
-  if (latest_names.size() == 1) return latest_names.begin()->second;
-  std::string candidates;
-  for (const auto& [id, name] : latest_names) candidates += fmt::format(" {} (cluster {:016x})", name, id);
-  return make_error(ErrorCode::kInvalidArgument,
-                    "`latest` is ambiguous, because the location has backups of several clusters; give one of:{}",
-                    candidates);
+  return records;
 }
 
 }  // namespace
@@ -103,13 +100,6 @@ std::string make_backup_name(const std::vector<std::string>& names, Timestamp wa
   return fmt::format("{:08}-{:%Y%m%dT%H%M%S}Z-{:04x}", sequence_number, time, static_cast<uint16_t>(random_bits));
 }
 
-Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
-                                        const std::string& name, ClusterId cluster) {
-  if (name == kLatestBackupName && !names.empty()) return find_latest_backup(location, names, cluster);
-  if (std::ranges::count(names, name) > 0) return name;
-  return make_error(ErrorCode::kNotFound, "the location has no backup {:?}; see `storylog backup list`", name);
-}
-
 Result<BackupManifest> read_backup_manifest(ObjectStore& location, const std::string& name) {
   constexpr uint64_t kMaxManifestBytes = 16 * kMiB;  // Protects against a damaged size field.
   const std::string key = make_manifest_key(name);
@@ -132,17 +122,6 @@ Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupMan
   if (object_count == manifest.object_count) return objects;
   return make_error(ErrorCode::kDataLoss, "the backup's indexes have object_count={}, expected {}", object_count,
                     manifest.object_count);
-}
-
-Result<Backup> load_backup(ObjectStore& location, const std::string& name, ClusterId cluster) {
-  const Result<std::vector<std::string>> names = list_backup_names(location);
-  const Result<std::string> resolved_name =
-      names ? resolve_backup_name(location, *names, name, cluster) : names.error();
-  if (!resolved_name) return resolved_name.error();
-  Result<BackupManifest> manifest = read_backup_manifest(location, *resolved_name);
-  Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();
-  if (!objects) return objects.error();
-  return Backup{*resolved_name, std::move(*manifest), std::move(*objects)};
 }
 
 Result<void> write_backup_indexes(ObjectStore& location, Backup& backup) {
@@ -189,18 +168,22 @@ Result<std::string> write_deletion_intent(ObjectStore& location, uint64_t id, co
 }
 
 Result<std::set<std::string>> read_deletion_intents(ObjectStore& location) {
-  const Result<std::vector<ObjectInfo>> objects = location.list_objects(std::string(kIntentPrefix));
-  if (!objects) return objects.error();
+  const auto intents = read_deletion_objects<DeletionIntent>(location, kIntentPrefix);
+  if (!intents) return intents.error();
   std::set<std::string> keys;
-  for (const ObjectInfo& object : *objects) {
-    if (object.key.ends_with(kTemporaryKeySuffix)) continue;
-    const Result<DeletionIntent> intent = read_record<DeletionIntent>(location, object.key, object.size_bytes);
-    if (intent) keys.insert(intent->stored_keys.begin(), intent->stored_keys.end());
-    if (intent || intent.error().code == ErrorCode::kNotFound) continue;
-    return make_error(intent.error().code, "{}; if it is damaged, end every `storylog backup delete` and remove it",
-                      intent.error().message);
-  }
+  for (const auto& [key, intent] : *intents) keys.insert(intent.stored_keys.begin(), intent.stored_keys.end());
   return keys;
+}
+
+Result<std::string> write_deletion_record(ObjectStore& location, const DeletionRecord& record) {
+  const std::string content = seal_record(record);
+  const std::string key = fmt::format("{}{:016x}", kDeletionRecordPrefix, compute_hash64(content));
+  if (auto stored = location.put_object(key, content); !stored) return stored.error();
+  return key;
+}
+
+Result<std::map<std::string, DeletionRecord>> read_deletion_records(ObjectStore& location) {
+  return read_deletion_objects<DeletionRecord>(location, kDeletionRecordPrefix);
 }
 
 }  // namespace storylog

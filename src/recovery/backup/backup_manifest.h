@@ -18,7 +18,6 @@ namespace storylog {
 
 constexpr std::string_view kStoredObjectPrefix = "objects/";
 constexpr std::string_view kIndexPrefix = "indexes/";  // Below kStoredObjectPrefix.
-constexpr std::string_view kLatestBackupName = "latest";
 
 // Describes what a subtree index lists, at any level. See backup_subtrees.h.
 struct BackupSubtree {
@@ -61,17 +60,19 @@ struct BackupManifest {
   static constexpr uint8_t kFormatVersion = 1;
 
   ClusterId cluster;
-  Timestamp created_at;        // By the wall clock of the host that made the backup.
+  Timestamp created_at;        // The start of its pass, by the wall clock of the host that made it.
   Timestamp metadata_time;     // The backup has every creation and deletion of a story below this cluster time.
   Timestamp verified_through;  // See ArchiveVerification.
   uint64_t object_count = 0;
   uint64_t size_bytes = 0;
   uint64_t lost_object_count = 0;  // The archive had lost them, and no earlier backup had a copy.
   bool has_unverified_history = false;
-  std::vector<BackupObject> indexes;  // Stored objects, each a sealed BackupIndex.
+  std::vector<BackupObject> indexes;       // Stored objects, each a sealed BackupIndex.
+  std::optional<RecoveryId> last_restore;  // Of its ClusterRecord. Release 0.5.0 did not record it.
 
   STORYLOG_FIELDS((1, cluster), (2, created_at), (3, metadata_time), (4, verified_through), (5, object_count),
-                  (6, size_bytes), (7, lost_object_count), (8, has_unverified_history), (9, indexes))
+                  (6, size_bytes), (7, lost_object_count), (8, has_unverified_history), (9, indexes),
+                  (10, last_restore))
 };
 
 // Precedes the deletion of stored objects, and is removed only by its writer, after their deletion. A paused command
@@ -84,6 +85,19 @@ struct DeletionIntent {
   STORYLOG_FIELDS((1, stored_keys))
 };
 
+// Precedes the deletion of named backups, and stays until a command that names all of them has finished. The repetition
+// of an interrupted command therefore selects the same backups.
+struct DeletionRecord {
+  static constexpr uint8_t kFormatVersion = 1;
+
+  std::vector<std::string> names;
+  std::string latest_name;  // The element of `names` that the command gave as `latest`, if any.
+  ClusterId cluster;        // With `last_restore`, the lineage of that backup.
+  RecoveryId last_restore;
+
+  STORYLOG_FIELDS((1, names), (2, latest_name), (3, cluster), (4, last_restore))
+};
+
 struct Backup {
   std::string name;
   BackupManifest manifest;
@@ -93,20 +107,14 @@ struct Backup {
 // The inverse of BackupObject::make_stored_key. Returns nullopt for any other key.
 std::optional<BackupObject> parse_stored_key(const ObjectInfo& stored);
 
-// Returns the names in the order of their creation, which does not depend on a clock.
+// Returns the names in the order of their commits.
 Result<std::vector<std::string>> list_backup_names(ObjectStore& location);
 // Returns a name that sorts after all of `names`.
 std::string make_backup_name(const std::vector<std::string>& names, Timestamp wall_time, uint64_t random_bits);
-// Returns the element of `names` that `name` stands for, or kNotFound. kLatestBackupName stands for the newest backup
-// of `cluster`. If that has none, it stands for the newest of all, provided that all belong to one cluster.
-Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
-                                        const std::string& name, ClusterId cluster);
 
 // Return kDataLoss if the manifest or an index is damaged, and kInvalidArgument if it needs a newer release.
 Result<BackupManifest> read_backup_manifest(ObjectStore& location, const std::string& name);
 Result<BackupObjects> read_backup_objects(ObjectStore& location, const BackupManifest& manifest);
-// See resolve_backup_name.
-Result<Backup> load_backup(ObjectStore& location, const std::string& name, ClusterId cluster = {});
 
 // Stores the indexes of `backup.objects`, and sets the fields of the manifest that describe them.
 Result<void> write_backup_indexes(ObjectStore& location, Backup& backup);
@@ -120,5 +128,10 @@ Result<void> delete_temporary_manifests(ObjectStore& location);
 Result<std::string> write_deletion_intent(ObjectStore& location, uint64_t id, const DeletionIntent& intent);
 // Returns the stored keys of all deletion intents.
 Result<std::set<std::string>> read_deletion_intents(ObjectStore& location);
+
+// Returns the key of the object, which follows from its content.
+Result<std::string> write_deletion_record(ObjectStore& location, const DeletionRecord& record);
+// Returns them by key.
+Result<std::map<std::string, DeletionRecord>> read_deletion_records(ObjectStore& location);
 
 }  // namespace storylog

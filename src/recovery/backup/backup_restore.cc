@@ -72,6 +72,17 @@ class Restore {
     return *has_events ? DestinationState::kRemains : DestinationState::kEmpty;
   }
 
+  Result<bool> has_any_segment() const {
+    for (const ArchiveMember& member : members_) {
+      for (const char* prefix : {kPackPrefix, "summaries/", "segments/", "rewritten/"}) {
+        const Result<std::vector<ObjectInfo>> objects = member.store->list_range(prefix, "", 1);
+        if (!objects) return objects.error();
+        if (!objects->empty()) return true;
+      }
+    }
+    return false;
+  }
+
   // Returns whether `archive` has no object that the backup lacks, and intact copies of all that it has.
   Result<bool> is_already_restored(ObjectStore& archive) {
     const Result<void> compared = visit_parts(archive, [&](const BackupPart& part) -> Result<void> {
@@ -107,6 +118,24 @@ class Restore {
     return keys;
   }
 
+  // The archive may have regained what it had lost when the backup was made. Records the files that must therefore
+  // stay, and returns the losses for which those are unknown.
+  Result<std::vector<ArchiveLoss>> find_missing_files() {
+    if (backup_.manifest.lost_object_count == 0) return std::vector<ArchiveLoss>();
+    Result<ArchiveVerification> report = verify_catalog(location_, backup_.objects);
+    if (!report) return report.error();
+    std::vector<ArchiveLoss> unknown_losses;
+    for (ArchiveLoss& loss : report->losses) {
+      if (loss.ranges.empty()) continue;
+      const std::string key = loss.object_key.value_or("");
+      const SegmentFileId file = parse_object_file(key);
+      const std::optional<Extent> pack = parse_pack_key(key);
+      if (file) missing_files_.insert(file);
+      if (!file || (pack && pack->level > 0)) unknown_losses.push_back(std::move(loss));
+    }
+    return unknown_losses;
+  }
+
   Result<void> mark_unfinished() { return replace_markers(restore_owner_); }
   Result<void> mark_finished() { return replace_markers(cluster_owner_); }
 
@@ -124,10 +153,16 @@ class Restore {
       const auto delete_object = [&](const ObjectInfo& object) { return archive.delete_object(object.key); };
       return objects ? visit_concurrently(*objects, delete_object, UINT64_MAX) : objects.error();
     };
-    Result<void> deleted = visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) {
+    Result<void> deleted = visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) -> Result<void> {
+      for (const std::string& key : part.lost_index_keys) {
+        if (!std::ranges::binary_search(result_.damaged_keys, key))
+          return make_error(ErrorCode::kUnavailable, "the stored object {} was deleted during the restore", key);
+      }
       Result<std::vector<ObjectInfo>> listing = part.list_objects(archive);
-      if (listing)
-        std::erase_if(*listing, [&](const ObjectInfo& object) { return part.find_object(object.key) != nullptr; });
+      const auto is_needed = [&](const ObjectInfo& object) {
+        return part.find_object(object.key) != nullptr || missing_files_.contains(parse_object_file(object.key));
+      };
+      if (listing) std::erase_if(*listing, is_needed);
       return delete_objects(listing);
     });
     // A backup has no id files, and those of the replaced history have ids that the restored one lacks.
@@ -150,17 +185,6 @@ class Restore {
       for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;
       return visit(part);
     });
-  }
-
-  Result<bool> has_any_segment() const {
-    for (const ArchiveMember& member : members_) {
-      for (const char* prefix : {kPackPrefix, "summaries/", "segments/", "rewritten/"}) {
-        const Result<std::vector<ObjectInfo>> objects = member.store->list_range(prefix, "", 1);
-        if (!objects) return objects.error();
-        if (!objects->empty()) return true;
-      }
-    }
-    return false;
   }
 
   // Writes all new markers before it deletes an old one, so that inspect_destination can tell each state. Without its
@@ -228,6 +252,7 @@ class Restore {
   const LocationOwner restore_owner_;
   const LocationOwner cluster_owner_ = LocationOwner::make_archive(backup_.manifest.cluster);
   std::map<std::string, uint64_t> present_sizes_;  // Of the destination's objects in the current part, by key.
+  std::set<SegmentFileId> missing_files_;          // See find_missing_files.
   std::mutex mutex_;
   RestoredBackup result_;
 };
@@ -263,6 +288,14 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
     if (auto marked = restore.mark_finished(); !marked) return marked.error();
     return RestoredBackup{.is_finished = true};
   }
+
+  Result<std::vector<ArchiveLoss>> losses =
+      *state != DestinationState::kEmpty ? restore.find_missing_files() : std::vector<ArchiveLoss>();
+  if (!losses) return losses.error();
+  const Result<bool> is_at_risk =
+      has_data && !options.allows_damage && !losses->empty() ? restore.has_any_segment() : false;
+  if (!is_at_risk) return is_at_risk.error();
+  if (*is_at_risk) return RestoredBackup{.replaced_losses = std::move(*losses), .is_unchanged = true};
 
   if (*state == DestinationState::kArchive && !options.allows_damage) {
     const auto archive = create_partitioned_object_store(std::move(*members), backup.manifest.cluster);

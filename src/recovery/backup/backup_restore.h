@@ -1,5 +1,6 @@
 #pragma once
 
+#include "recovery/archive_verification.h"
 #include "recovery/backup/backup_manifest.h"
 #include "storage/object_store/archive_options.h"
 
@@ -15,7 +16,9 @@ struct RestoredBackup {
   uint64_t copied_bytes = 0;
   // Of the stored objects that are missing or damaged, and of which the destination had no intact copy.
   std::vector<std::string> damaged_keys;
-  bool is_finished = false;   // False if there are damaged keys without `allows_damage`.
+  // Of the ranges that the backup lacks: they name no single object that could stay, but the destination may have them.
+  std::vector<ArchiveLoss> replaced_losses;
+  bool is_finished = false;   // False if one of the two lists is not empty without `allows_damage`.
   bool is_unchanged = false;  // The damage was found before the replacement of an archive began.
 };
 
@@ -24,7 +27,8 @@ struct RestoredBackup {
 // already equals this one, or may be replaced.
 //
 // Invariant: while objects change, the destination has the markers of an unfinished restore in place of the cluster's,
-// so no node or command takes it for an archive. Objects that the backup lacks are deleted after all copies are made.
+// so no node or command takes it for an archive. Objects that the backup lacks are deleted after all copies are made,
+// except those that its catalog needs.
 Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backup, const ArchiveOptions& destination,
                                       Runtime& runtime, const RestoreOptions& options);
 

@@ -60,10 +60,14 @@ class S3ObjectStore final : public ObjectStore {
         bucket_path_(options_.is_virtual_hosted ? "/" : "/" + bucket + "/") {}
 
   Result<void> put_object(const std::string& key, std::string_view content) override {
-    return execute_request(
-        {.method = "PUT", .path = bucket_path_ + key, .body = content}, 0, [](HttpResponse& response) {
-          return response.status == 200 && response.body.empty() && response.headers.contains("etag");
-        });
+    return execute_request({.method = "PUT",
+                            .path = bucket_path_ + key,
+                            .headers = {{"content-md5", compute_content_md5(content)}},
+                            .body = content},
+                           0, [](HttpResponse& response) {
+                             return response.status == 200 && response.body.empty() &&
+                                    response.headers.contains("etag");
+                           });
   }
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {

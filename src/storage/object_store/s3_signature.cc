@@ -1,6 +1,7 @@
 #include "storage/object_store/s3_signature.h"
 
 #include <openssl/hmac.h>
+#include <openssl/md5.h>
 #include <openssl/sha.h>
 
 #include <array>
@@ -49,6 +50,13 @@ std::string encode_query_value(std::string_view value) {
     }
   }
   return encoded;
+}
+
+std::string compute_content_md5(std::string_view body) {
+  std::array<unsigned char, MD5_DIGEST_LENGTH> digest{};
+  STORYLOG_CHECK(EVP_Digest(body.data(), body.size(), digest.data(), nullptr, EVP_md5(), nullptr) == 1);
+  std::array<unsigned char, 2 * MD5_DIGEST_LENGTH> text{};
+  return {text.begin(), text.begin() + EVP_EncodeBlock(text.data(), digest.data(), digest.size())};
 }
 
 HttpRequest sign_request(HttpRequest request, const Credentials& credentials, const std::string& region,

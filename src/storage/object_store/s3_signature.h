@@ -12,6 +12,9 @@ namespace storylog::s3 {
 // Percent-encodes every byte except the unreserved characters of RFC 3986.
 std::string encode_query_value(std::string_view value);
 
+// Returns the value of the header Content-MD5, without which a bucket with Object Lock refuses an upload.
+std::string compute_content_md5(std::string_view body);
+
 // Returns `request` with the headers x-amz-date, x-amz-content-sha256, authorization and, for temporary credentials,
 // x-amz-security-token. The signature covers all headers, of which "host" must be one, and the body's SHA-256, so the
 // server rejects a body that changed in transit.

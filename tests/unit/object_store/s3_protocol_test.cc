@@ -77,6 +77,13 @@ TEST_F(S3ProtocolTest, RetriesTransientErrorsOnOneConnection) {
   EXPECT_EQ(connections_.size(), 1);
 }
 
+TEST_F(S3ProtocolTest, UploadHasTheChecksumThatObjectLockRequires) {
+  start_server({make_response(200, "", kEtagHeader)});
+  EXPECT_TRUE(store_->put_object("key", ""));
+  stop_server();
+  EXPECT_THAT(requests_.at(0), HasSubstr("content-md5: 1B2M2Y8AsgTpgAmY7PhCfg=="));
+}
+
 TEST_F(S3ProtocolTest, BacksOffWhileThrottled) {
   const std::string slow_down = make_error_response(503, "SlowDown");
   start_server({slow_down, make_response(429, ""), slow_down, slow_down, make_response(200, "", kEtagHeader)});

@@ -469,14 +469,14 @@ TEST_F(BackupTest, PausedCreationCommitsNoBackupWhoseObjectsWereDeleted) {
 
 TEST_F(BackupTest, LatestNeverSelectsAmongTheBackupsOfOtherClusters) {
   const std::string name = make_backup().backup.name;
-  EXPECT_EQ(load_backup(location_, "latest", {3})->name, name);
-  EXPECT_THAT(try_deletion({.names = {"latest"}, .cluster = {3}}), FailsWith(ErrorCode::kNotFound, "no backup of"));
+  EXPECT_EQ(load_backup(location_, "latest", {{3}})->name, name);
+  EXPECT_THAT(try_deletion({.names = {"latest"}, .archive = {{3}}}), FailsWith(ErrorCode::kNotFound, "no backup of"));
   const std::string other_name = create_backup(archive_, location_, {{2}, [] { return make_time(900); }})->backup.name;
-  EXPECT_EQ(load_backup(location_, "latest", {1})->name, name);
-  EXPECT_EQ(load_backup(location_, "latest", {2})->name, other_name);
+  EXPECT_EQ(load_backup(location_, "latest", {{1}})->name, name);
+  EXPECT_EQ(load_backup(location_, "latest", {{2}})->name, other_name);
   for (const ClusterId cluster : {ClusterId(), ClusterId{3}})
-    EXPECT_THAT(load_backup(location_, "latest", cluster), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
-  EXPECT_THAT(try_deletion({.names = {"latest"}, .cluster = {1}})->names, ElementsAre(name));
+    EXPECT_THAT(load_backup(location_, "latest", {cluster}), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
+  EXPECT_THAT(try_deletion({.names = {"latest"}, .archive = {{1}}})->names, ElementsAre(name));
 }
 
 TEST_F(BackupTest, ListsAStoryThatOnlySegmentsName) {
@@ -624,6 +624,33 @@ TEST_F(BackupRestoreTest, ReplacementByADamagedBackupLeavesTheArchiveUsable) {
   EXPECT_EQ(refused->damaged_keys.size(), 1);
   EXPECT_TRUE(find_archive_cluster(destination_, runtime_));
   EXPECT_EQ(read_destination(), older_objects_);
+}
+
+TEST_F(BackupRestoreTest, ReplacementKeepsAnObjectThatTheArchiveLackedDuringTheBackup) {
+  ASSERT_TRUE(try_restore(newer_));
+  const Objects expected_objects = store_.get_objects();
+  stored_objects_.clear();
+  store_.get_objects().erase(make_archive_key(first_.file));
+  const Backup backup = try_backup()->backup;
+  ASSERT_EQ(backup.manifest.lost_object_count, 1);
+  for (const bool allows_damage : {false, true}) {
+    EXPECT_TRUE(try_restore(backup, {.replaces_archive = true, .allows_damage = allows_damage})->is_finished);
+    EXPECT_EQ(read_destination(), expected_objects);
+  }
+}
+
+TEST_F(BackupRestoreTest, ReplacementNeedsConsentIfTheBackupLacksAManifest) {
+  ASSERT_TRUE(try_restore(newer_));
+  const Objects expected_objects = read_destination();
+  publish_extents(story_, {{.start = make_time(0), .end = make_time(30), .file = {77}, .level = 1, .pack_story = story_.id}});
+  store_.get_objects().erase(make_archive_key(first_.file));
+  store_metadata();
+  const Backup backup = try_backup()->backup;
+  const Result<RestoredBackup> refused = try_restore(backup, {.replaces_archive = true});
+  EXPECT_TRUE(refused->is_unchanged && !refused->is_finished);
+  EXPECT_THAT(refused->replaced_losses, testing::SizeIs(1));
+  EXPECT_EQ(read_destination(), expected_objects);
+  EXPECT_TRUE(try_restore(backup, {.replaces_archive = true, .allows_damage = true})->is_finished);
 }
 
 TEST_F(BackupRestoreTest, ReplacementKeepsAnObjectThatWasRepairedAfterTheBackup) {
