@@ -17,6 +17,7 @@ OTLP has no request id, and its exporters retry on their own. `log.record.uid` i
 The third looked best at first, since records have times in nanoseconds. But nothing obliges a sender to fill those digits, or to read its
 clock for each record, and then a batch boundary silently loses a line. The specification's retry is the same request again, so the fourth
 covers it, and loses only what no server could tell from a retry. For that case the response has a warning, if the record's times are whole milliseconds.
+0.6.0 [stores such a request again](bugs/otlp-drops-records.md) if its times are whole seconds, and warns in every other case.
 
 The hash is of the uncompressed body, because Python's exporter compresses each attempt anew, with the time in the gzip header.
 It stands in braces, so a request's records select one shard. The cost is that no record is appended before the whole body has arrived.

@@ -9,6 +9,4 @@
 **Fix.** If the manifest has lost objects, the restore checks the catalog to learn which, and keeps their files, also with `--allow-damage`. File ids are random, so they are the same files in any history.
 If the lost object is a manifest or unknown, the files below it are unknown too. Keeping all packs of the range could mix two histories, so the restore then refuses an archive with events unless it has `--allow-damage`.
 
-The same pass had an untried lead: if the backup was deleted during the restore, a subtree index vanished between the copy and the deletions, and restored packs were deleted. That now fails the command.
-
-**Tests.** `BackupRestoreTest.ReplacementKeepsAnObjectThatTheArchiveLackedDuringTheBackup` and `ReplacementNeedsConsentIfTheBackupLacksAManifest`. The vanished index has no test.
+**Tests.** `BackupRestoreTest.ReplacementKeepsAnObjectThatTheArchiveLackedDuringTheBackup` and `ReplacementNeedsConsentIfTheBackupLacksAManifest`.

@@ -1,8 +1,10 @@
 """The MCP tool `summarize`."""
 
+import hashlib
 import json
 import math
 import time
+from collections.abc import Sequence
 from typing import Annotated, Any, Literal
 
 from pydantic import Field
@@ -11,6 +13,7 @@ from . import aio
 from ._mcp_replies import MAX_REPLY_BYTES, convert_errors, count_fitting_items, cut_verdict_lists, take_items
 from ._native import format_timestamp, format_verdict_json, resolve_time
 from ._payloads import encode_json
+from .errors import ExpiredError
 from .summaries import Summary, SummaryRow
 
 _MAX_EXACT_INTEGER = 2**53
@@ -35,6 +38,11 @@ def _encode_row(row: SummaryRow, group_names: list[str]) -> dict[str, Any]:
             for path, values in row.fields.items()
         },
     }
+
+
+def _hash_groups(rows: Sequence[SummaryRow]) -> str:
+    groups = sorted(repr((row.story, row.run_id, row.kind, row.bucket_start)) for row in rows)
+    return hashlib.sha256("".join(groups).encode()).hexdigest()[:16]
 
 
 def _pin_times(summary: Summary, start: str, end: str, silent_since: str) -> dict[str, str]:
@@ -65,6 +73,7 @@ class SummaryTools:
         order_by: str = "",
         limit: Annotated[int, Field(ge=1)] | None = None,
         offset: Annotated[int, Field(ge=0)] = 0,
+        offset_hash: str = "",
         skip_expired: bool = False,
         skip_lost: bool = False,
     ) -> str:
@@ -78,6 +87,7 @@ class SummaryTools:
         Only the verdict "complete" proves that the rows will never change. They count the events below
         `complete_through`. `row_count` is the number of rows before `limit` and `offset`.
         If `truncated` is true, the reply reached its size limit: repeat the call with the arguments in `next_page`.
+        Its `offset_hash` makes that call fail if an expiry has changed which rows precede `offset`.
         """
         # A row has over 100 bytes, so a reply never has this many.
         max_row_count = offset + MAX_REPLY_BYTES // 100
@@ -96,13 +106,22 @@ class SummaryTools:
                 skip_expired=skip_expired,
                 skip_lost=skip_lost,
             )
+            if offset_hash and offset_hash != _hash_groups(summary.rows[:offset]):
+                raise ExpiredError(
+                    "events have expired or been lost since the previous page, so this one would skip or repeat rows; "
+                    "begin again without `offset`, with a `start` that stays retained until the last page"
+                )
         rows = take_items(_encode_row(row, list(group_by or [])) for row in summary.rows[offset:])
         verdict = cut_verdict_lists(json.loads(format_verdict_json(summary))) | {"row_count": summary.row_count}
 
         def encode_reply(row_count: int) -> str:
             reply = verdict | {"truncated": offset + row_count < len(summary.rows)}
             if reply["truncated"]:
-                reply["next_page"] = {"offset": offset + row_count} | _pin_times(summary, start, end, silent_since)
+                position = {
+                    "offset": offset + row_count,
+                    "offset_hash": _hash_groups(summary.rows[: offset + row_count]),
+                }
+                reply["next_page"] = position | _pin_times(summary, start, end, silent_since)
             return encode_json(reply | {"rows": rows[:row_count]})
 
         return encode_reply(count_fitting_items(len(rows), encode_reply) or min(len(rows), 1))

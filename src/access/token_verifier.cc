@@ -11,6 +11,7 @@ constexpr Duration kRefreshInterval = 1s;
 // Leaves most of the node's etcd connections to failovers, however many unknown tokens arrive.
 constexpr size_t kMaxActiveLookupCount = 16;
 constexpr size_t kMaxLookupCount = 4096;
+constexpr size_t kMaxIdleLookupCount = 32;  // In each kRefreshInterval.
 
 }  // namespace
 
@@ -89,13 +90,20 @@ Result<std::shared_ptr<const TokenRights>> TokenVerifier::update_cache(
 
 void TokenVerifier::watch_revocations() {
   const auto on_listing = [this](const KeyListing& listing) {
-    if (!listing.entries.empty()) revocation_revision_ = listing.entries.front().revision;
+    for (const KeyValue& entry : listing.entries) apply_revocation(entry.value, entry.revision);
   };
   const auto on_changes = [this](const std::vector<KeyChange>& changes) {
-    revocation_revision_ = changes.back().revision;
+    for (const KeyChange& change : changes) apply_revocation(change.value.value_or(""), change.revision);
   };
   revocation_watcher_.emplace(runtime_, metadata_, std::string(kLastRevocationKey),
                               PrefixWatcher::Handlers{on_listing, on_changes});
+}
+
+void TokenVerifier::apply_revocation(const std::string& value, Revision revision) {
+  revocation_revision_ = revision;
+  const Result<TokenRecord> record = deserialize_versioned<TokenRecord>(value);
+  if (const auto cached = record ? cache_.find(record->digest) : cache_.end(); cached != cache_.end())
+    cached->second.rights->mark_revoked();
 }
 
 void TokenVerifier::apply_expiries() {
@@ -106,12 +114,21 @@ void TokenVerifier::apply_expiries() {
 
 void TokenVerifier::refresh_cache() {
   apply_expiries();  // It ends the streams that send no request.
-  std::erase_if(cache_, [this](const auto& entry) {
-    if (entry.second.revocation_revision == revocation_revision_) return false;
-    const bool is_in_use = entry.second.rights.use_count() > 1;
-    if (is_in_use) join_lookup(entry.first, {});
-    return !is_in_use;
-  });
+  // A watch may have missed an earlier revocation. An idle token stays cached meanwhile, since the store may fail.
+  const std::string last_idle_digest = std::exchange(last_idle_digest_, {});
+  size_t idle_lookup_count = 0;
+  for (auto entry = cache_.begin(); entry != cache_.end();) {
+    const auto& [digest, cached] = *entry++;
+    if (cached.revocation_revision == revocation_revision_) continue;
+    if (cached.rights.use_count() > 1) {
+      join_lookup(digest, {});
+    } else if (!cached.rights->check_validity()) {
+      cache_.erase(std::prev(entry));
+    } else if (digest > last_idle_digest && idle_lookup_count < kMaxIdleLookupCount) {
+      join_lookup(digest, {});
+      if (++idle_lookup_count == kMaxIdleLookupCount) last_idle_digest_ = digest;
+    }
+  }
 }
 
 }  // namespace storylog

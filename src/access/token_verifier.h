@@ -50,6 +50,7 @@ class TokenVerifier {
   Result<std::shared_ptr<const TokenRights>> update_cache(const std::string& digest, Revision revocation_revision,
                                                           const Result<StoredRecord<TokenRecord>>& stored);
   void watch_revocations();
+  void apply_revocation(const std::string& value, Revision revision);
   void refresh_cache();
   void apply_expiries();
 
@@ -61,6 +62,7 @@ class TokenVerifier {
   RequestCoalescer<std::string, std::shared_ptr<const TokenRights>> lookups_;  // By digest.
   std::set<std::string> announced_ids_;  // They also apply to a lookup that was answered before the revocation.
   Revision revocation_revision_;
+  std::string last_idle_digest_;                     // The next refresh continues after it.
   std::optional<PrefixWatcher> revocation_watcher_;  // Starts with the first cached token.
   PeriodicTimer refresh_timer_;
   CallbackScope scope_;

@@ -4,6 +4,20 @@
 #include "json/json_forms.h"
 
 namespace storylog::http {
+namespace {
+
+// Returns false for the failures that end with an outage, or that an operator can cure.
+bool is_caused_by_event(ErrorCode code) {
+  return code == ErrorCode::kInvalidArgument || code == ErrorCode::kOperationIdConflict ||
+         code == ErrorCode::kOutsideAcceptanceWindow || code == ErrorCode::kExpired;
+}
+
+Status get_retry_status(ErrorCode code) {
+  const Status status = get_error_status(code);
+  return status == Status::kConflict ? Status::kServiceUnavailable : status;
+}
+
+}  // namespace
 
 void AppendResponse::write_ready_results() {
   for (; !entries_.empty() && entries_.front().result; entries_.pop_front()) encode_result(entries_.front());
@@ -33,7 +47,8 @@ void AppendResponse::finish_response() {
   if (result_count_ == 0) return response_.send_error({ErrorCode::kInvalidArgument, "the body contains no event"});
   Status status = Status::kOk;
   if (error_code_) status = has_success_ ? Status::kMultiStatus : get_error_status(*error_code_);
-  if (needs_retry() && (has_success_ || !is_transient(*error_code_))) status = Status::kGatewayTimeout;
+  if (needs_retry() && status != Status::kGatewayTimeout)
+    status = has_success_ ? Status::kGatewayTimeout : get_retry_status(*retry_code_);
   response_.send_response(status, result_count_ == 1 ? "application/json" : kJsonLinesType, std::move(lines_));
 }
 
@@ -45,7 +60,7 @@ void AppendResponse::encode_result(const Entry& entry) {
   } else {
     const AppendError& error = result.error();
     if (!error_code_ || error.code == ErrorCode::kOutcomeUnknown) error_code_ = error.code;
-    has_transient_failure_ |= is_transient(error.code);
+    if (!retry_code_ && !is_caused_by_event(error.code)) retry_code_ = error.code;
     json::object details = encode_error_details(error);
     if (entry.line_number) details["line"] = *entry.line_number;
     const std::string line = serialize_json(encode_error(error, details));

@@ -21,8 +21,8 @@ class AppendResponse {
     std::optional<AppendResult> result;
   };
 
-  // Log shippers read only the status, and take 207 for success. With `is_raw`, a transient failure of any event
-  // therefore fails the request.
+  // Log shippers read only the status, and take 207 for success. They drop a batch that gets 400 or 409. With
+  // `is_raw`, the request therefore gets none of these if an event has failed that a retry may store.
   AppendResponse(ResponseWriter& response, bool is_raw) : response_(response), is_raw_(is_raw) {}
 
   Entry& add_entry(std::optional<uint64_t> line_number) { return entries_.emplace_back(Entry{line_number}); }
@@ -43,11 +43,11 @@ class AppendResponse {
 
  private:
   void encode_result(const Entry& entry);
-  bool needs_retry() const { return is_raw_ && has_transient_failure_; }
+  bool needs_retry() const { return is_raw_ && retry_code_; }
 
   ResponseWriter& response_;
   const bool is_raw_;
-  bool has_transient_failure_ = false;
+  std::optional<ErrorCode> retry_code_;  // Of the first failure whose cause is not in the event.
   bool has_sent_multi_status_ = false;
   std::deque<Entry> entries_;
   std::string lines_;

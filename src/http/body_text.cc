@@ -1,5 +1,6 @@
 #include "http/body_text.h"
 
+#include "core/format.h"
 #include "json/event_decoder.h"
 #include "json/line_splitter.h"
 
@@ -40,6 +41,7 @@ BodyText::BodyText(const Request& request, bool is_gzip, bool is_raw) {
 }
 
 void BodyText::add_bytes(std::string_view bytes) {
+  if (verifier_) verifier_->add_bytes(bytes);
   gzip_ ? gzip_->add_bytes(bytes) : append_text(transcoder_.convert_bytes(bytes));
 }
 
@@ -48,12 +50,36 @@ void BodyText::enable_streaming() {
   may_be_single_event_ = may_be_single_event_ && may_start_multiline_object(text_);
 }
 
+bool BodyText::has_undecoded_bytes() const {
+  const std::optional<GzipDecoder>& decoder = verifier_ ? verifier_ : gzip_;
+  return !is_decoded_ && (has_all_bytes_ || (decoder && decoder->has_pending_bytes()));
+}
+
+Result<void> BodyText::verify_member(size_t max_output_bytes) {
+  if (!verifier_->has_pending_bytes()) return Error{ErrorCode::kInvalidArgument, "the gzip body is truncated"};
+  if (const Result<std::string> bytes = verifier_->decode_bytes(max_output_bytes); !bytes) return bytes.error();
+  if (gzip_->get_buffer_bytes() - verifier_->get_buffer_bytes() > kMaxCompressedMemberBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a gzip member exceeds {} compressed bytes, and none of its events was stored; send several "
+                      "members, or no Content-Encoding",
+                      kMaxCompressedMemberBytes);
+  }
+  if (!verifier_->is_complete()) return {};
+  verifier_.reset();
+  is_member_verified_ = true;
+  unverified_text_bytes_ = 0;
+  return {};
+}
+
 Result<void> BodyText::decode_bytes(size_t max_output_bytes) {
+  if (verifier_) return verify_member(max_output_bytes);
   if (gzip_ && gzip_->has_pending_bytes()) {
     const Result<std::string> bytes = gzip_->decode_bytes(max_output_bytes);
     if (!bytes) return bytes.error();
     const std::string_view text = transcoder_.convert_bytes(*bytes);
-    unverified_text_bytes_ = gzip_->is_complete() ? 0 : unverified_text_bytes_ + text.size();
+    unverified_text_bytes_ = gzip_->is_complete() || is_member_verified_ ? 0 : unverified_text_bytes_ + text.size();
+    if (gzip_->is_complete()) is_member_verified_ = false;
+    if (unverified_text_bytes_ > kMaxEventJsonBytes) verifier_.emplace(*gzip_);
     append_text(text);
     return {};
   }
@@ -66,7 +92,6 @@ Result<void> BodyText::decode_bytes(size_t max_output_bytes) {
 std::string_view BodyText::get_ready_text() const {
   if (is_decoded_) return text_;
   if (may_be_single_event_ || (gzip_ && !is_streaming_ && total_text_bytes_ <= kMaxEventJsonBytes)) return {};
-  if (unverified_text_bytes_ > kMaxEventJsonBytes) return text_;
   return std::string_view(text_).substr(0, text_.size() - unverified_text_bytes_);
 }
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <string_view>
 
+#include "core/units.h"
 #include "http/gzip_decoder.h"
 #include "http/protocol/request.h"
 #include "json/text_transcoder.h"
@@ -11,9 +12,12 @@
 namespace storylog::http {
 
 // Turns the body of an append into UTF-8 text. It holds text back, up to kMaxEventJsonBytes, while the body may be a
-// single event that spans lines, and while the checksum of its gzip member is unverified.
+// single event that spans lines. No text of a gzip member is ready before its checksum has matched: the rest of a
+// longer member stays compressed, and is decoded twice.
 class BodyText {
  public:
+  static constexpr size_t kMaxCompressedMemberBytes = 256 * kMiB;
+
   // With `is_raw`, no event spans lines.
   BodyText(const Request& request, bool is_gzip, bool is_raw);
 
@@ -24,8 +28,8 @@ class BodyText {
 
   // Returns whether decode_bytes or remove_text can make progress without more bytes.
   bool has_pending_work() const { return has_undecoded_bytes() || !get_ready_text().empty(); }
-  bool has_undecoded_bytes() const { return !is_decoded_ && (has_all_bytes_ || (gzip_ && gzip_->has_pending_bytes())); }
-  // Requires has_undecoded_bytes(). A corrupt or truncated gzip body is kInvalidArgument.
+  bool has_undecoded_bytes() const;
+  // Requires has_undecoded_bytes(). A corrupt or truncated gzip body, or too large a member, is kInvalidArgument.
   Result<void> decode_bytes(size_t max_output_bytes);
   // Returns whether all of the body's text has been decoded.
   bool is_decoded() const { return is_decoded_; }
@@ -37,9 +41,12 @@ class BodyText {
   size_t get_buffer_bytes() const { return text_.capacity() + (gzip_ ? gzip_->get_buffer_bytes() : 0); }
 
  private:
+  Result<void> verify_member(size_t max_output_bytes);
   void append_text(std::string_view text);
 
   std::optional<GzipDecoder> gzip_;
+  std::optional<GzipDecoder> verifier_;  // Runs ahead to the end of a long member, while `gzip_` waits.
+  bool is_member_verified_ = false;      // By `verifier_`.
   TextTranscoder transcoder_;
   std::string text_;
   uint64_t total_text_bytes_ = 0;

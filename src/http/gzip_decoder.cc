@@ -4,6 +4,7 @@
 
 #include "core/format.h"
 #include "core/logging.h"
+#include "core/units.h"
 
 namespace storylog::http {
 
@@ -12,14 +13,34 @@ GzipDecoder::GzipDecoder() {
   STORYLOG_CHECK(inflateInit2(&stream_, kGzipWindowBits) == Z_OK);
 }
 
+GzipDecoder::GzipDecoder(const GzipDecoder& other)
+    : input_(other.input_),
+      input_bytes_(other.input_bytes_),
+      has_pending_output_(other.has_pending_output_),
+      is_complete_(other.is_complete_) {
+  STORYLOG_CHECK(inflateCopy(&stream_, const_cast<z_stream*>(&other.stream_)) == Z_OK);
+}
+
 GzipDecoder::~GzipDecoder() { inflateEnd(&stream_); }
+
+void GzipDecoder::add_bytes(std::string_view bytes) {
+  constexpr size_t kMinPieceBytes = 16 * kKiB;  // Bounds the overhead of a body that arrives in tiny chunks.
+  if (bytes.empty()) return;
+  if (input_.empty() || input_.back().size() >= kMinPieceBytes) {
+    if (!input_.empty()) input_.back().shrink_to_fit();
+    input_.emplace_back();
+  }
+  input_.back() += bytes;
+  input_bytes_ += bytes.size();
+}
 
 Result<std::string> GzipDecoder::decode_bytes(size_t max_output_bytes) {
   STORYLOG_CHECK(has_pending_bytes());
   if (is_complete_) inflateReset(&stream_);
   std::string output(max_output_bytes, '\0');
-  stream_.next_in = reinterpret_cast<Bytef*>(input_.data());
-  stream_.avail_in = input_.size();
+  const size_t piece_bytes = input_.empty() ? 0 : input_.front().size();
+  stream_.next_in = input_.empty() ? nullptr : reinterpret_cast<Bytef*>(input_.front().data());
+  stream_.avail_in = piece_bytes;
   stream_.next_out = reinterpret_cast<Bytef*>(output.data());
   stream_.avail_out = output.size();
   const int status = inflate(&stream_, Z_NO_FLUSH);
@@ -29,8 +50,9 @@ Result<std::string> GzipDecoder::decode_bytes(size_t max_output_bytes) {
   }
   is_complete_ = status == Z_STREAM_END;
   has_pending_output_ = !is_complete_ && stream_.avail_out == 0;
-  input_.erase(0, input_.size() - stream_.avail_in);
-  if (input_.empty()) input_.shrink_to_fit();
+  const size_t consumed_bytes = piece_bytes - stream_.avail_in;
+  input_bytes_ -= consumed_bytes;
+  if (consumed_bytes > 0 && input_.front().erase(0, consumed_bytes).empty()) input_.pop_front();
   output.resize(output.size() - stream_.avail_out);
   return output;
 }

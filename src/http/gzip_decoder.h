@@ -2,6 +2,7 @@
 
 #include <zlib.h>
 
+#include <deque>
 #include <string>
 #include <string_view>
 
@@ -14,22 +15,23 @@ namespace storylog::http {
 class GzipDecoder {
  public:
   GzipDecoder();
-  GzipDecoder(const GzipDecoder&) = delete;
+  GzipDecoder(const GzipDecoder& other);
   GzipDecoder& operator=(const GzipDecoder&) = delete;
   ~GzipDecoder();
 
-  void add_bytes(std::string_view bytes) { input_ += bytes; }
+  void add_bytes(std::string_view bytes);
   // Returns whether decode_bytes can make progress without more input.
   bool has_pending_bytes() const { return !input_.empty() || has_pending_output_; }
   // Returns whether the input that was decoded so far ends with a member whose checksum is correct.
   bool is_complete() const { return is_complete_; }
-  size_t get_buffer_bytes() const { return input_.capacity(); }
+  size_t get_buffer_bytes() const { return input_bytes_; }
   // Requires has_pending_bytes(). Corrupt input is kInvalidArgument.
   Result<std::string> decode_bytes(size_t max_output_bytes);
 
  private:
   z_stream stream_{};
-  std::string input_;
+  std::deque<std::string> input_;  // No element is empty.
+  size_t input_bytes_ = 0;
   bool has_pending_output_ = false;
   bool is_complete_ = false;
 };

@@ -135,8 +135,8 @@ class ExportHandler final : public RequestHandler {
       return size_bytes;
     }
     pending_bytes_ += size_bytes;
-    const auto on_result = [this, size_bytes, has_ambiguous_id = record->has_ambiguous_id](const AppendResult& result) {
-      result ? outcome_.add_success(has_ambiguous_id && result->duplicate) : outcome_.add_failures(result.error());
+    const auto on_result = [this, size_bytes, has_derived_id = record->has_derived_id](const AppendResult& result) {
+      result ? outcome_.add_success(has_derived_id && result->duplicate) : outcome_.add_failures(result.error());
       pending_bytes_ -= size_bytes;
       schedule_step();
     };

@@ -1,5 +1,6 @@
 #include "http/read_thread.h"
 #include "http/routes.h"
+#include "http/token_monitor.h"
 #include "json/json_forms.h"
 
 namespace storylog::http {
@@ -55,7 +56,8 @@ class ReadHandler final : public RequestHandler {
                       return std::make_unique<RangeReader>(session, std::vector{source}, options);
                     },
                     format_batch},
-        heartbeat_timer_(call.get_session().get_runtime().create_timer()) {}
+        heartbeat_timer_(call.get_session().get_runtime().create_timer()),
+        token_monitor_(call, std::bind_front(&ReadHandler::refuse_token, this)) {}
   ReadHandler(const ReadHandler&) = delete;
   ReadHandler& operator=(const ReadHandler&) = delete;
   ~ReadHandler() override {
@@ -94,16 +96,27 @@ class ReadHandler final : public RequestHandler {
     if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
     const bool is_drained = response_.get_queued_bytes() <= kMaxQueuedBytes;
     response_.write_chunk(std::move(chunk.text));
+    token_monitor_.record_output();
     if (chunk.is_last) {
-      heartbeat_timer_->cancel();
+      stop_timers();
       return response_.finish_stream();
     }
     if (is_drained) return thread_.request_chunks(read_id_);
     response_.wait_for_drain(kMaxQueuedBytes, [this] { thread_.request_chunks(read_id_); });
   }
 
-  void send_error(const Error& error) {
+  void stop_timers() {
     heartbeat_timer_->cancel();
+    token_monitor_.stop_checks();
+  }
+
+  void refuse_token(const Error& error) {
+    thread_.end_read(std::exchange(read_id_, 0));
+    send_error(error);
+  }
+
+  void send_error(const Error& error) {
+    stop_timers();
     if (!response_.has_started()) return response_.send_error(error);
     response_.write_chunk(Format::format_error(error));
     response_.abort_stream();
@@ -113,6 +126,7 @@ class ReadHandler final : public RequestHandler {
   ReadThread& thread_;
   ReadThread::ReadDefinition definition_;
   const std::unique_ptr<Timer> heartbeat_timer_;
+  TokenMonitor token_monitor_;
   uint64_t read_id_ = 0;
 };
 

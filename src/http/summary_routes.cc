@@ -1,5 +1,6 @@
 #include "http/read_thread.h"
 #include "http/routes.h"
+#include "http/token_monitor.h"
 #include "json/json_forms.h"
 #include "json/summary_json.h"
 
@@ -12,7 +13,10 @@ constexpr size_t kChunkBytes = 64 * kKiB;
 class SummaryHandler final : public RequestHandler {
  public:
   SummaryHandler(ReadThread& thread, Call& call, SummaryOptions options)
-      : thread_(thread), call_(call), options_(std::move(options)) {}
+      : thread_(thread),
+        call_(call),
+        options_(std::move(options)),
+        token_monitor_(call, std::bind_front(&SummaryHandler::refuse_token, this)) {}
   SummaryHandler(const SummaryHandler&) = delete;
   SummaryHandler& operator=(const SummaryHandler&) = delete;
   ~SummaryHandler() override {
@@ -40,13 +44,21 @@ class SummaryHandler final : public RequestHandler {
     const bool is_last = sent_row_count_ == summary_.rows.size();
     if (is_last) chunk += serialize_json(encode_summary_verdict(summary_)) + '\n';
     call_.response.write_chunk(std::move(chunk));
-    if (is_last) return call_.response.finish_stream();
-    call_.response.wait_for_drain(kChunkBytes, [this] { send_chunk(); });
+    token_monitor_.record_output();
+    if (!is_last) return call_.response.wait_for_drain(kChunkBytes, [this] { send_chunk(); });
+    token_monitor_.stop_checks();
+    call_.response.finish_stream();
+  }
+
+  void refuse_token(const Error& error) {
+    call_.response.write_chunk(serialize_json(encode_error(error)) + '\n');
+    call_.response.abort_stream();
   }
 
   ReadThread& thread_;
   Call& call_;
   SummaryOptions options_;
+  TokenMonitor token_monitor_;
   uint64_t read_id_ = 0;
   Summary summary_;
   size_t sent_row_count_ = 0;

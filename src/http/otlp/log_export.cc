@@ -6,6 +6,22 @@
 #include "http/otlp/protobuf_reader.h"
 
 namespace storylog::http::otlp {
+namespace {
+
+bool has_uid_or_precise_time(const LogExport::Record& record) try {
+  constexpr uint64_t kSecondNs = 1'000'000'000;
+  for (ProtobufReader reader(record.log_record); reader.advance_field();) {
+    const FieldNumber number = reader.get_number();
+    if ((number == LogRecord::kTime || number == LogRecord::kObservedTime) && reader.read_fixed64() % kSecondNs != 0)
+      return true;
+    if (number == LogRecord::kAttributes && find_bytes(reader.read_bytes(), KeyValue::kKey) == kUidKey) return true;
+  }
+  return false;
+} catch (const std::exception&) {
+  return false;  // RecordDecoder rejects it.
+}
+
+}  // namespace
 
 Result<LogExport> split_log_export(std::string body, Encoding encoding) {
   STORYLOG_CHECK(body.size() <= kMaxBodyBytes);
@@ -43,6 +59,7 @@ Result<LogExport> split_log_export(std::string body, Encoding encoding) {
                       "the log records have {} bytes, each with its resource and scope; the limit is {}",
                       expanded_bytes, kMaxExpandedBytes);
   }
+  result.is_identified_by_body = std::ranges::any_of(result.records, has_uid_or_precise_time);
   return result;
 }
 

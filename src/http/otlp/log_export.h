@@ -19,6 +19,8 @@ constexpr size_t kMaxRecordCount = 1'000'000;
 // Each record's payload repeats its resource and its scope, so a small body could otherwise expand to a terabyte.
 constexpr uint64_t kMaxExpandedBytes = 1024 * kMiB;
 
+constexpr std::string_view kUidKey = "log.record.uid";
+
 enum class Encoding { kProtobuf, kJson };
 
 // An ExportLogsServiceRequest that is split into its log records. They, their resources and their scopes are still
@@ -33,6 +35,8 @@ struct LogExport {
   };
 
   Hash128 body_hash;
+  // A record has a uid, or a time with a fraction of a second. Otherwise different exports often have equal bodies.
+  bool is_identified_by_body = false;
   std::unique_ptr<const std::string> message;  // Owns the bytes of `records`.
   std::vector<Record> records;
   uint64_t omitted_record_count = 0;  // See TranscodedRequest.

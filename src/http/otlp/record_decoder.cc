@@ -12,8 +12,7 @@ namespace storylog::http::otlp {
 namespace {
 
 // In the order of RecordDecoder::LabelIndex.
-constexpr std::array<std::string_view, 4> kLabelKeys = {"storylog.story", "storylog.run_id", "storylog.kind",
-                                                        "log.record.uid"};
+constexpr std::array<std::string_view, 4> kLabelKeys = {"storylog.story", "storylog.run_id", "storylog.kind", kUidKey};
 
 // Bounds the time and memory of one conversion. A smaller message may still exceed the limit of a payload.
 void check_message_size(std::string_view message) {
@@ -77,6 +76,12 @@ RecordFields read_record_fields(std::string_view log_record) {
     if (number == LogRecord::kEventName) fields.event_name = reader.read_bytes();
   }
   return fields;
+}
+
+// Senders also put an uptime, another unit or a negative number there.
+bool is_plausible_time(uint64_t time_ns) {
+  constexpr uint64_t kYear1980Ns = 315'532'800'000'000'000;
+  return time_ns >= kYear1980Ns && time_ns <= INT64_MAX;
 }
 
 }  // namespace
@@ -168,18 +173,16 @@ Result<DecodedRecord> RecordDecoder::decode_log_record(size_t index) {
   // The transcoder's replacement could make different uids equal, and a record would then count as another one's retry.
   if (uid.find("\uFFFD") != std::string_view::npos)
     return Error{ErrorCode::kInvalidArgument, "attribute log.record.uid has an unpaired surrogate or U+FFFD"};
-  if (uid.empty()) derived_id_.replace(id_prefix_size_, std::string::npos, fmt::format_int(index).c_str());
-  constexpr uint64_t kMillisecondNs = 1'000'000;
-  DecodedRecord record{
-      story_path,
-      {.payload = payload_,
-       .kind = select_label(kKind, fields.event_name.size() <= kMaxNameBytes ? fields.event_name : ""),
-       .run_id = select_label(kRunId, ""),
-       .operation_id = uid.empty() ? derived_id_ : uid},
-      uid.empty() && fields.time_ns % kMillisecondNs == 0 && fields.observed_time_ns % kMillisecondNs == 0};
-  if (const uint64_t time_ns = fields.time_ns != 0 ? fields.time_ns : fields.observed_time_ns; time_ns != 0) {
-    record.event.occurred_at = make_timestamp(static_cast<int64_t>(time_ns));
-  }
+  const bool has_derived_id = uid.empty() && request_.is_identified_by_body;
+  if (has_derived_id) derived_id_.replace(id_prefix_size_, std::string::npos, fmt::format_int(index).c_str());
+  DecodedRecord record{story_path,
+                       {.payload = payload_,
+                        .kind = select_label(kKind, fields.event_name.size() <= kMaxNameBytes ? fields.event_name : ""),
+                        .run_id = select_label(kRunId, "")},
+                       has_derived_id};
+  if (has_derived_id || !uid.empty()) record.event.operation_id = has_derived_id ? derived_id_ : uid;
+  const uint64_t time_ns = is_plausible_time(fields.time_ns) ? fields.time_ns : fields.observed_time_ns;
+  if (is_plausible_time(time_ns)) record.event.occurred_at = make_timestamp(static_cast<int64_t>(time_ns));
   return record;
 }
 

@@ -14,14 +14,14 @@ namespace storylog::http::otlp {
 struct DecodedRecord {
   std::string_view story_path;  // Not validated.
   NewEvent event;
-  // Another record could have the same operation id: this one has neither a uid nor a time below milliseconds.
-  bool has_ambiguous_id = false;
+  bool has_derived_id = false;  // An equal request has the same one, whether it is a retry or not.
 };
 
 // Converts the log records of one request to events, as docs/user/log-tools.md specifies.
 //
 // A record without log.record.uid gets an id from the hash of the request and its index. A retry therefore has the
-// same ids, and equal records share one only if their whole requests are equal. See journal/log-tools.md.
+// same ids, and equal records share one only if their whole requests are equal. Unless the body identifies the
+// export, a record has no id, so it is never taken for a retry. See journal/log-tools.md.
 class RecordDecoder {
  public:
   // `request` must outlive this object. `default_story_path` may be empty.

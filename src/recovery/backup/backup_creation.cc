@@ -3,7 +3,6 @@
 #include "core/logging.h"
 #include "metadata/keys.h"
 #include "recovery/archived_metadata.h"
-#include "recovery/backup/backup_selection.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/pack_backup.h"
@@ -95,9 +94,8 @@ class BackupPass {
     // Shared objects become packs, and never the reverse.
     Result<MirrorObject> mirror = load_copied_mirror();
     if (!mirror) return mirror.error();
-    const ClusterRecord cluster = decode_cluster_record(*mirror);
-    result_.backup.manifest.last_restore = cluster.last_restore;
-    if (auto copied = copy_packs(mirror->values, cluster); !copied) return copied;
+    result_.backup.manifest.last_restore = decode_cluster_record(*mirror).last_restore;
+    if (auto copied = copy_packs(mirror->values); !copied) return copied;
     result_.has_finished_pass = true;
     if (auto checked = check_history(std::move(*mirror)); !checked) return checked;
     Result<ArchiveVerification> report = check_completeness();
@@ -192,18 +190,26 @@ class BackupPass {
                  "the archive has no metadata snapshot; a merger writes one within seconds of its start"};
   }
 
-  // Without a readable backup of the cluster, the pass finds the stored packs by listing them.
-  Result<BackupObjects> load_previous_objects(const ClusterRecord& cluster) {
-    if (request_.copies_all) return BackupObjects();
-    Result<Backup> previous = load_backup(location_, std::string(kLatestBackupName), {request_.cluster, cluster});
-    if (!previous && previous.error().code == ErrorCode::kUnavailable) return previous.error();
-    return previous ? std::move(previous->objects) : BackupObjects();
+  // Takes the cluster's last committed backup, since its age and lineage decide only how many requests the pass saves.
+  // Without a readable one, the pass finds the stored packs by listing them.
+  Result<BackupObjects> load_previous_objects() {
+    Result<std::vector<std::string>> names =
+        request_.copies_all ? std::vector<std::string>() : list_backup_names(location_);
+    if (!names) return names.error();
+    for (; !names->empty(); names->pop_back()) {
+      const Result<BackupManifest> manifest = read_backup_manifest(location_, names->back());
+      if (manifest && manifest->cluster != request_.cluster) continue;
+      Result<BackupObjects> objects = manifest ? read_backup_objects(location_, *manifest) : manifest.error();
+      if (objects || objects.error().code == ErrorCode::kUnavailable) return objects;
+      break;
+    }
+    return BackupObjects();
   }
 
-  Result<void> copy_packs(const MetadataValues& values, const ClusterRecord& cluster) {
+  Result<void> copy_packs(const MetadataValues& values) {
     const Result<std::vector<StoryId>> listed_stories = list_pack_stories(archive_);
     if (!listed_stories) return listed_stories.error();
-    const Result<BackupObjects> previous_objects = load_previous_objects(cluster);
+    const Result<BackupObjects> previous_objects = load_previous_objects();
     if (!previous_objects) return previous_objects.error();
     // The location may have packs of a story whose directory the archive has lost.
     std::set<StoryId> ids(listed_stories->begin(), listed_stories->end());

@@ -119,9 +119,9 @@ class Restore {
   }
 
   // The archive may have regained what it had lost when the backup was made. Records the files that must therefore
-  // stay, and returns the losses for which those are unknown.
-  Result<std::vector<ArchiveLoss>> find_missing_files() {
-    if (backup_.manifest.lost_object_count == 0) return std::vector<ArchiveLoss>();
+  // stay, and returns the losses that forbid the replacement, because their files are unknown.
+  Result<std::vector<ArchiveLoss>> find_missing_files(DestinationState state) {
+    if (backup_.manifest.lost_object_count == 0 || state == DestinationState::kEmpty) return std::vector<ArchiveLoss>();
     Result<ArchiveVerification> report = verify_catalog(location_, backup_.objects);
     if (!report) return report.error();
     std::vector<ArchiveLoss> unknown_losses;
@@ -133,14 +133,17 @@ class Restore {
       if (file) missing_files_.insert(file);
       if (!file || (pack && pack->level > 0)) unknown_losses.push_back(std::move(loss));
     }
-    return unknown_losses;
+    const bool needs_consent = !options_.allows_damage && state != DestinationState::kUnfinished;
+    const Result<bool> is_at_risk = needs_consent && !unknown_losses.empty() ? has_any_segment() : false;
+    if (!is_at_risk) return is_at_risk.error();
+    return *is_at_risk ? unknown_losses : std::vector<ArchiveLoss>();
   }
 
   Result<void> mark_unfinished() { return replace_markers(restore_owner_); }
   Result<void> mark_finished() { return replace_markers(cluster_owner_); }
 
   // `archive` requires the markers of an unfinished restore.
-  Result<RestoredBackup> copy_objects(ObjectStore& archive) {
+  Result<RestoredBackup> copy_objects(ObjectStore& archive, bool was_empty) {
     const Result<void> copied = visit_parts(archive, [&](const BackupPart& part) {
       std::ranges::copy(part.lost_index_keys, std::back_inserter(result_.damaged_keys));
       return visit_part_objects(part, [&](const BackupObject& object) { return copy_object(archive, object); });
@@ -153,7 +156,7 @@ class Restore {
       const auto delete_object = [&](const ObjectInfo& object) { return archive.delete_object(object.key); };
       return objects ? visit_concurrently(*objects, delete_object, UINT64_MAX) : objects.error();
     };
-    Result<void> deleted = visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) -> Result<void> {
+    const auto delete_other_objects = [&](const BackupPart& part) -> Result<void> {
       for (const std::string& key : part.lost_index_keys) {
         if (!std::ranges::binary_search(result_.damaged_keys, key))
           return make_error(ErrorCode::kUnavailable, "the stored object {} was deleted during the restore", key);
@@ -164,7 +167,9 @@ class Restore {
       };
       if (listing) std::erase_if(*listing, is_needed);
       return delete_objects(listing);
-    });
+    };
+    Result<void> deleted =
+        was_empty ? Result<void>() : visit_backup_parts(location_, backup_.objects, delete_other_objects);
     // A backup has no id files, and those of the replaced history have ids that the restored one lacks.
     if (deleted) deleted = delete_objects(archive.list_tree("ids/"));
     if (!deleted) return deleted.error();
@@ -289,13 +294,9 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
     return RestoredBackup{.is_finished = true};
   }
 
-  Result<std::vector<ArchiveLoss>> losses =
-      *state != DestinationState::kEmpty ? restore.find_missing_files() : std::vector<ArchiveLoss>();
+  Result<std::vector<ArchiveLoss>> losses = restore.find_missing_files(*state);
   if (!losses) return losses.error();
-  const Result<bool> is_at_risk =
-      has_data && !options.allows_damage && !losses->empty() ? restore.has_any_segment() : false;
-  if (!is_at_risk) return is_at_risk.error();
-  if (*is_at_risk) return RestoredBackup{.replaced_losses = std::move(*losses), .is_unchanged = true};
+  if (!losses->empty()) return RestoredBackup{.replaced_losses = std::move(*losses), .is_unchanged = true};
 
   if (*state == DestinationState::kArchive && !options.allows_damage) {
     const auto archive = create_partitioned_object_store(std::move(*members), backup.manifest.cluster);
@@ -308,7 +309,7 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
 
   if (auto marked = restore.mark_unfinished(); !marked) return marked.error();
   const auto archive = create_partitioned_object_store(std::move(*members), restore_owner);
-  Result<RestoredBackup> result = restore.copy_objects(*archive);
+  Result<RestoredBackup> result = restore.copy_objects(*archive, *state == DestinationState::kEmpty);
   if (auto marked = result && result->is_finished ? restore.mark_finished() : Result<void>(); !marked)
     return marked.error();
   return result;

@@ -1,7 +1,12 @@
+import contextlib
+import http.client
+import json
+import time
+
 import pytest
 
 from support.cluster import run_cluster
-from support.http_client import HttpClient, make_story_url, parse_server_sent_events
+from support.http_client import HttpClient, encode_lines, make_story_url, parse_server_sent_events
 from support.secure_cluster import SecureCluster
 from support.waiting import wait_until
 
@@ -86,6 +91,25 @@ def test_revocation_ends_a_follow(secure_cluster):
         error = next(message for message in parse_server_sent_events(stream) if message["event"] == "error")
     assert error["data"]["error"] == "UNAUTHENTICATED"
     assert token["token"] not in secure_cluster.local.read_log("coordinator-0")
+
+
+@pytest.mark.parametrize("resource", ["events?latest=true", "summary?group_by=run_id"])
+def test_revocation_ends_a_response_whose_content_was_already_fetched(secure_cluster, resource):
+    chronicle = f"fetched-{resource.partition('?')[0]}"
+    token = secure_cluster.create_token("--admin", chronicle)
+    client = create_client(secure_cluster, token["token"])
+    events = ({"run_id": f"{index:0128}", "payload": "x" * 100} for index in range(100_000))
+    client.send_request(make_story_url(chronicle) + "?timeout=2m", encode_lines(events))
+    with client.open_response(make_story_url(chronicle, resource) + "&timeout=2m") as stream:
+        assert stream.status == 200
+        secure_cluster.run_admin_command("token", "revoke", token["id"])
+        wait_until(lambda: client.send_request("/v1/chronicles", expected_status=None).status == 401)
+        body = b""
+        with contextlib.suppress(http.client.IncompleteRead):
+            while chunk := stream.read1(65536):  # The whole response would take over ten seconds.
+                body += chunk
+                time.sleep(len(chunk) / 2e6)
+    assert json.loads(body.splitlines()[-1]).get("error") == "UNAUTHENTICATED"
 
 
 @pytest.mark.parametrize("resource", ["events", "claims"])

@@ -62,6 +62,24 @@ def test_corrupt_chunked_gzip_body_stores_nothing(api, url):
     api.send_request(url, expected_status=404)
 
 
+@pytest.mark.parametrize("damage", ["corrupt", "truncated"])
+def test_long_gzip_member_stores_nothing_before_its_checksum(api, url, damage):
+    line_count = 8 * 2**20 // len(EVENT_LINE)
+    member = make_corrupt_gzip_member(line_count)
+    body = gzip.compress(EVENT_LINE) + (member if damage == "corrupt" else member[:-8])
+    *_, error = api.send_request(url, body, 207, headers={"Content-Encoding": "gzip"}).records
+    assert damage in error["message"]
+    assert replay_payloads(api, url) == ["score=1000"]
+
+
+def test_long_gzip_members_are_stored_whole(api, url):
+    payloads = [os.urandom(100_000).hex() for _ in range(100)]
+    members = [encode_lines({"payload": payload} for payload in part) for part in (payloads[:50], payloads[50:])]
+    body = b"".join(gzip.compress(member, 1) for member in members) + gzip.compress(EVENT_LINE)
+    api.send_request(url + "?timeout=2m", body, headers={"Content-Encoding": "gzip"})
+    assert replay_payloads(api, url) == [*payloads, "score=1000"]
+
+
 def test_gzip_stream_stores_only_members_with_a_correct_checksum(api, url):
     with open_upload(api, url, "Content-Encoding: gzip\r\n") as upload:
         upload.send_chunk(gzip.compress(EVENT_LINE))

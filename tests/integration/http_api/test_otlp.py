@@ -130,8 +130,10 @@ def test_original_field_names_are_not_dropped(api, shared_cluster, story):
 
 def test_equal_records_are_stored_unless_their_requests_are_equal(api, shared_cluster, story):
     tick, other = make_record("tick"), make_record("other")
-    for records in ([tick, tick], [tick, other], [tick], [tick, tick]):
+    for records in ([tick, tick], [tick, other], [tick]):
         assert export_json(api, make_request(story, records)) == {}
+    warning = export_json(api, make_request(story, [tick, tick]))["partialSuccess"]
+    assert warning["rejectedLogRecords"] == "0" and "2 records were not stored again" in warning["errorMessage"]
     assert list_bodies(shared_cluster, story) == ["tick", "tick", "tick", "other", "tick"]
 
 
@@ -141,6 +143,24 @@ def test_equal_request_without_precise_times_gets_a_warning(api, shared_cluster,
     warning = export_json(api, request)["partialSuccess"]
     assert warning["rejectedLogRecords"] == "0" and "log.record.uid" in warning["errorMessage"]
     assert list_bodies(shared_cluster, story) == ["tick"]
+
+
+@pytest.mark.parametrize("time_ns", [0, TIME_NS // 10**9 * 10**9])
+def test_equal_requests_with_whole_seconds_or_no_times_are_all_stored(api, shared_cluster, time_ns):
+    story = f"equal-requests-{time_ns}/story"
+    records = [make_record(text, timeUnixNano=time_ns) for text in "ab"]
+    assert [export_json(api, make_request(story, records)) for _ in range(2)] == [{}, {}]
+    assert list_bodies(shared_cluster, story) == list("abab")
+
+
+def test_record_with_an_implausible_time_gets_its_observed_time_or_its_arrival(api, shared_cluster, story):
+    times = [42, 42 * 10**9, TIME_NS // 10**6, 200 * 86400 * 10**9, 2**64 - 1]
+    records = [make_record("a", timeUnixNano=time, observedTimeUnixNano=TIME_NS) for time in times]
+    records += [make_record("b", timeUnixNano=time, observedTimeUnixNano=time) for time in times]
+    assert export_json(api, make_request(story, records)) == {}
+    occurrences = [event["occurred_at"] for event in shared_cluster.replay_events(story)]
+    assert occurrences[:5] == ["2023-11-14T22:13:20.123456789Z"] * 5
+    assert len(occurrences) == 10 and min(occurrences[5:]) > "2024"
 
 
 def test_uid_identifies_a_record_in_another_batch(api, shared_cluster, story):
@@ -173,8 +193,6 @@ def make_nested_value(depth):
         for index, (record, message) in enumerate(
             [
                 (make_record("", timeUnixNano="noon", traceId="xyz"), "timeUnixNano"),
-                (make_record("", timeUnixNano=TIME_NS // 10**9), "looks like Unix seconds"),
-                (make_record("", timeUnixNano=2**64 - 1), "negative"),
                 (make_record("", body="text"), '"body"'),
                 (make_record("", body=make_nested_value(101)), "100 levels"),
                 (make_record("") | {"attributes": {"a": [1]}}, '"attributes"'),

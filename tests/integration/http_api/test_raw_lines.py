@@ -103,6 +103,17 @@ def test_status_asks_for_a_retry_if_any_line_timed_out(cluster):
     assert [event["operation_id"] for event in cluster.replay_events("lab/story")] == ["0", "1", "2"]
 
 
+def test_batch_with_a_line_that_a_quota_refuses_gets_no_status_that_a_shipper_drops(cluster):
+    api = HttpClient(cluster)
+    url = make_story_url("lab") + "?format=raw&operation_id_field=id"
+    api.send_request(url, encode_lines([{"id": 0, "text": "x" * 5000}]))
+    cluster.run_client_command("chronicle", "set-quota", "lab", "--stored-bytes=1000")
+    wait_until(lambda: cluster.run_client_command("append", "lab/story", "x", expected_status=None).exit_status)
+    api.send_request(url, b'bad line\n{"id": 1}\n', 403)
+    api.send_request(url, encode_lines([{"id": 0, "text": "x" * 5000}, {"id": 1}]), 504)
+    api.send_request(url, b"bad line\n", 400)
+
+
 @pytest.mark.skipif(not SYSLOG_NG_DIRECTORY.exists(), reason="`make log-tools` provides syslog-ng")
 def test_syslog_ng_stores_each_line_once_with_the_documented_configuration(api, tmp_path):
     lines = [{"id": index, "run": f"run-{index % 3}", "text": 'a "b" \\ $HOST é'} for index in range(2500)]

@@ -95,6 +95,26 @@ def test_summarizes_in_pages_of_the_same_range(run_session, story):
     run_session(use_session)
 
 
+def test_summary_page_fails_if_earlier_rows_have_expired(run_session, client, story):
+    def append_runs(indexes):
+        with story.writer() as writer:
+            return [writer.append({"score": index}, run_id=f"run-{index:04}") for index in indexes][-1].result()
+
+    last_expired = append_runs(range(100))
+    append_runs(range(100, 1000))
+    arguments = {"path": story.path, "fields": ["score"], "group_by": ["run_id"]}
+
+    async def use_session(session):
+        next_page = (await call_tool(session, "summarize", **arguments))["next_page"]
+        await call_tool(session, "summarize", **arguments | next_page)
+        client.admin().set_retention(story.path, 1)
+        wait_until(lambda: client.admin().describe_story(story.path).retained_from > last_expired.timestamp)
+        result = await session.call_tool("summarize", arguments | next_page)
+        assert result.isError and "EXPIRED" in result.content[0].text
+
+    run_session(use_session)
+
+
 def test_pages_through_selected_events(run_session, story):
     for index in range(9):
         story.append(str(index), operation_id=str(index), run_id=str(index % 5))

@@ -59,6 +59,34 @@ TEST_F(TokenUse, NodeWithoutClusterTimeAcceptsOnlyTokensThatNeverExpire) {
   EXPECT_EQ(rights.error().code, ErrorCode::kUnavailable);
 }
 
+TEST_F(TokenUse, RevocationLeavesTheOtherIdleTokensCached) {
+  std::vector<std::string> tokens;
+  for (int index = 0; index < 100; ++index) {
+    const TokenRecord record{compute_token_digest(tokens.emplace_back(generate_token()))};
+    metadata_.put_key(make_token_key(get_token_id(record.digest)), serialize_versioned(record));
+    verifier_.verify_token(tokens.back(), [](const auto& /*rights*/) {});
+  }
+  simulator_.run_for(2s);
+  const auto revoke_token = [&](const std::string& token) {
+    const TokenRecord record{compute_token_digest(token), {.revoked_at = simulator_.get_time()}};
+    metadata_.put_key(make_token_key(get_token_id(record.digest)), serialize_versioned(record));
+    return serialize_versioned(record);
+  };
+  const auto is_accepted = [&](const std::string& token) {
+    const std::shared_ptr<const TokenRights> rights = verifier_.find_cached_rights(token);
+    return rights && rights->check_validity();
+  };
+  revoke_token(tokens[0]);  // As if the watch had skipped it.
+  metadata_.put_key(std::string(kLastRevocationKey), revoke_token(tokens[1]));
+  simulator_.run_for(500ms);
+  EXPECT_FALSE(is_accepted(tokens[1]));
+  simulator_.run_for(5s);
+  metadata_.get_faults().is_stalled = true;
+  simulator_.run_for(1min);
+  EXPECT_FALSE(is_accepted(tokens[0]));
+  EXPECT_EQ(std::ranges::count_if(tokens, is_accepted), 98);
+}
+
 TEST_F(TokenUse, TokenExpiresWithoutEtcdOrARequest) {
   verifier_.set_clock(clock_);
   const std::shared_ptr<const TokenRights> rights = *verify_new_token(clock_.get_time() + 1min);

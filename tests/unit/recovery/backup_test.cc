@@ -642,10 +642,18 @@ TEST_F(BackupRestoreTest, ReplacementKeepsAnObjectThatTheArchiveLackedDuringTheB
 TEST_F(BackupRestoreTest, ReplacementNeedsConsentIfTheBackupLacksAManifest) {
   ASSERT_TRUE(try_restore(newer_));
   const Objects expected_objects = read_destination();
-  publish_extents(story_, {{.start = make_time(0), .end = make_time(30), .file = {77}, .level = 1, .pack_story = story_.id}});
-  store_.get_objects().erase(make_archive_key(first_.file));
+  publish_extents(story_, {first_,
+                           second_,
+                           {.start = make_time(30),
+                            .end = make_time(50),
+                            .file = {77},
+                            .bytes = {0, 1},
+                            .level = 1,
+                            .pack_story = story_.id,
+                            .pack_generation = kPermanentGeneration}});
   store_metadata();
   const Backup backup = try_backup()->backup;
+  ASSERT_EQ(backup.manifest.lost_object_count, 1);
   const Result<RestoredBackup> refused = try_restore(backup, {.replaces_archive = true});
   EXPECT_TRUE(refused->is_unchanged && !refused->is_finished);
   EXPECT_THAT(refused->replaced_losses, testing::SizeIs(1));

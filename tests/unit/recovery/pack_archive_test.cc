@@ -417,6 +417,28 @@ TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
   }
 }
 
+TEST_F(PackArchiveTest, RestoreDeletesNoPackIfItsBackupIsDeletedMeanwhile) {
+  extend_history(20);
+  const Backup backup = make_backup().backup;
+  LinuxRuntime runtime;
+  const TemporaryDirectory directory;
+  const ArchiveOptions destination{.directory = directory.get_path() + "/archive"};
+  ASSERT_TRUE(storylog::restore_backup(location_, backup, destination, runtime, {}));
+  const auto count_packs = [&] {
+    const std::filesystem::recursive_directory_iterator entries(destination.directory + "/packs");
+    return std::ranges::count_if(entries, [](const auto& entry) { return entry.is_regular_file(); });
+  };
+  const auto expected_count = count_packs();
+  std::set<std::string> read_keys;
+  location_.before_request = [&](std::string_view method, const std::string& key) {
+    if (method == "read" && !read_keys.insert(key).second) stored_objects_.clear();  // Only the indexes are read twice.
+    return Result<void>();
+  };
+  EXPECT_THAT(storylog::restore_backup(location_, backup, destination, runtime, {true, true}),
+              FailsWith(ErrorCode::kUnavailable, "deleted during the restore"));
+  EXPECT_EQ(count_packs(), expected_count);
+}
+
 // The mirror predates the migration of four segments, and the objects of their manifests stay for other stories.
 class OutdatedManifestTest : public PackArchiveTest {
  protected:
