@@ -7,6 +7,7 @@
 #include "core/logging.h"
 #include "core/resource_share.h"
 #include "role/recipient_check.h"
+#include "schema/coordinator_probe_messages.h"
 
 namespace storylog::keeper {
 namespace {
@@ -123,6 +124,10 @@ void KeeperService::register_handlers() {
         GetShardsReply reply{request.story};
         for (const auto& [partition, replica] : replicas_) replica.add_open_shards(request, reply);
         responder.send_reply(reply);
+      });
+  server.register_handler<ProbeCoordinatorRequest>(
+      [this](const ProbeCoordinatorRequest& /*request*/, const Responder<ListMergersReply>& responder) {
+        context_.claims.coordinator_probe.handle_request(responder);
       });
   server.register_handler<BackPressureNotice>([this](const BackPressureNotice& notice) {
     if (PartitionReplica* replica = find_replica(notice.partition)) replica->apply_back_pressure(notice);

@@ -191,7 +191,12 @@ void PartitionReplica::handle_claim_request(Request request, Responder<typename 
     if (!responder.require_right(Right::kRead, path)) return;
   }
   if (send_data_loss(responder)) return;
-  if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
+  if (auto rejection = check_command_capacity()) {
+    if constexpr (std::is_same_v<Request, ChangeClaimRequest>) {
+      if (rejection->reason == RejectionReason::kOverloaded) leadership_->claims.handle_shed_request(request);
+    }
+    return send_rejection(responder, std::move(*rejection));
+  }
   if (shard == nullptr) return send_rejection(responder, make_not_open_rejection(request.shard));
   leadership_->claims.handle_request(std::move(request), std::move(responder));
 }

@@ -144,6 +144,7 @@ Result<void> decode_member(const JsonMember& member, PayloadMembers& members) {
   if (name == "result_kind") return parse_value(text, record.result_kind);
   if (name == "extended_at") return assign_result(parse_timestamp(text), record.extended_at);
   if (name == "kept_alive") return parse_value(text, record.is_kept_alive);
+  if (name == "evictable") return parse_value(text, record.is_evictable);
   if (name == "unreleased") return assign_result(decode_generations(member), record.unreleased_generations);
   if (name == "payload") return parse_value(text, members.payload);
   if (name == "payload_base64") return assign_result(decode_base64(text), members.payload);
@@ -178,6 +179,7 @@ void set_result(ClaimRecord& record, const Event& event, const std::optional<std
 ClaimRecord make_legacy_record(const PayloadMembers& members, const std::string& claim_id, const Event& event) {
   ClaimRecord record = members.record;
   record.id = claim_id;
+  record.is_evictable = false;
   record.phase = get_implied_phase(members.type);
   record.run_id = members.run_id.value_or(std::string(event.run_id));
   record.taken_at = members.taken_at.value_or(event.timestamp);
@@ -242,6 +244,7 @@ std::string encode_claim_event(const ClaimEvent& event, std::string_view operati
   append_time("fenced_until", record.fenced_until, Timestamp());
   append_time("extended_at", record.extended_at, Timestamp());
   if (record.is_kept_alive) output += R"(,"kept_alive":true)";
+  if (record.is_evictable) output += R"(,"evictable":true)";
   if (!record.unreleased_generations.empty())
     output += fmt::format(R"(,"unreleased":["{}"])", fmt::join(record.unreleased_generations, R"(",")"));
   if (!record.result_kind.empty()) append_member(output, "result_kind", record.result_kind);

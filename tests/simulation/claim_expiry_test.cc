@@ -195,7 +195,8 @@ TEST_F(ClaimExpiryTest, RefusesALeaseThatOutlastsTheRetention) {
   set_retention(1h);
   EXPECT_TRUE(update_claim(first, ClaimAction::kRenew, {.lease = 1min}));
   set_retention(30s);
-  expect_refusal(update_claim(first, ClaimAction::kRenew));
+  expect_refusal(update_claim(first, ClaimAction::kRenew, {.lease = 2min}));
+  EXPECT_TRUE(update_claim(first, ClaimAction::kRenew));
   EXPECT_TRUE(update_claim(first, ClaimAction::kFinish));
 }
 

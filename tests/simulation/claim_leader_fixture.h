@@ -22,7 +22,8 @@ struct ClaimLeaderFixture : testing::Test {
     return scenario;
   }
 
-  explicit ClaimLeaderFixture(Scenario initial_scenario = make_scenario()) : scenario(std::move(initial_scenario)) {}
+  explicit ClaimLeaderFixture(Scenario initial_scenario = make_scenario(), uint64_t seed = 1)
+      : simulator(seed), scenario(std::move(initial_scenario)) {}
 
   template <typename Reply>
   Result<Reply> wait_for_result(const auto& start_call) {
@@ -131,7 +132,7 @@ struct ClaimLeaderFixture : testing::Test {
     for (const char* name : {"merger-0", "merger-1"}) simulator.get_network().isolate_machine(name);
   }
 
-  Simulator simulator{1};
+  Simulator simulator;
   const Scenario scenario;
   WorkloadState workload;
   SimulatedCluster cluster{simulator, scenario, workload};

@@ -1,4 +1,7 @@
 // The keepers' side of claims: retries, loads, the lease clock, conditions and pools.
+#include <gtest/gtest-spi.h>
+
+#include "client/claims/claim_listing.h"
 #include "runtime/periodic_timer.h"
 #include "schema/keeper_peer_messages.h"
 #include "simulation/claim_leader_fixture.h"
@@ -182,6 +185,26 @@ TEST_F(ClaimLeaderTest, LeasePausesWithoutACoordinator) {
   EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
   simulator.get_network().heal_all();
   EXPECT_LT(measure_takeover(), 12s);
+}
+
+TEST_F(ClaimLeaderTest, LeaseRunsWhileOnlyTheLeaderReachesNoCoordinator) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 3s}), HasVerdict(kApplied));
+  simulator.get_network().cut_link(get_route().keepers.front().name, "coordinator-0");
+  EXPECT_LT(measure_takeover(), 5s);
+}
+
+TEST_F(ClaimLeaderTest, ConditionAndFinishNeedNoCoordinator) {
+  create_story();
+  reshard_story(3);
+  ASSERT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied));
+  const Timestamp probe_time = append_event({.kind = "probe"});
+  simulator.run_for(10s);
+  simulator.get_network().isolate_machine("coordinator-0");
+  kill_leader();
+  EXPECT_THAT(run_call({.claim_id = "new", .unchanged_since = probe_time}), HasVerdict(kStale));
+  EXPECT_THAT(run_call({.claim_id = "new", .unchanged_since = probe_time + 1ns}), HasVerdict(kApplied));
+  EXPECT_THAT(run_call({.action = kFinish}), HasVerdict(kApplied));
 }
 
 TEST_F(ClaimLeaderTest, OutagesOfTheCoordinatorsCostALeaseNoTime) {
@@ -530,6 +553,43 @@ struct SmallClaimTableTest : ClaimLeaderTest {
           return small;
         }()) {}
 };
+
+TEST_F(SmallClaimTableTest, ReleasedClaimsAreEvictedButStayListedAndRepeatNoGeneration) {
+  constexpr int kClaimCount = 20;
+  create_story();
+  simulator.run_for(1s);  // The leader logs the cluster version.
+  ASSERT_THAT(run_call({.claim_id = "unleased"}), HasVerdict(kApplied));
+  ASSERT_THAT(run_call({.action = kRelease, .claim_id = "unleased"}), HasVerdict(kApplied));
+  for (int index = 0; index < kClaimCount; ++index) {
+    ChangeClaimRequest take{.claim_id = std::to_string(index), .lease = 1h};
+    if (index == 0) take.unchanged_since = append_event({}) + 1ns;
+    ASSERT_THAT(run_call(take), HasVerdict(kApplied));
+    ASSERT_THAT(run_call({.action = kRelease, .claim_id = take.claim_id}), HasVerdict(kApplied));
+  }
+  simulator.run_for(2s);
+  kill_leader();
+  for (const char* claim_id : {"0", "1", "unleased"}) {
+    const ChangeClaimReply take = run_call({.claim_id = claim_id, .lease = 1h});
+    ASSERT_THAT(take, HasVerdict(kApplied));
+    EXPECT_GT(take.claim.value().record.generation, 1);
+  }
+  std::optional<ClaimListing> listing;
+  const ClaimList free_claims = *wait_for_result<ClaimList>([&](auto callback) {
+    listing.emplace(session, kPath, std::nullopt, ClaimListOptions{.states = {ClaimState::kFree}}, callback);
+  });
+  EXPECT_EQ(free_claims.size(), kClaimCount - 2);
+  EXPECT_TRUE(free_claims.complete);
+}
+
+TEST_F(SmallClaimTableTest, KnownIssueReleasedClaimsWithoutALeaseFillTheTable) {
+  create_story();
+  simulator.run_for(1s);
+  for (int index = 0; index < 10; ++index) {
+    for (const ClaimAction action : {kTake, kRelease})
+      ASSERT_THAT(run_call({.action = action, .claim_id = std::to_string(index)}), HasVerdict(kApplied));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied)), "which is its limit");
+}
 
 TEST_F(SmallClaimTableTest, FullTableRefusesOnlyNewClaimsAndSurvivesItsEviction) {
   create_story();

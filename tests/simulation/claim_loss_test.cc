@@ -83,6 +83,15 @@ TEST_P(ClaimLossTest, OwnerWithLostRenewalsDoesNotEvictTheNewOwner) {
   EXPECT_EQ(get_status().owner, "second");
 }
 
+TEST_P(ClaimLossTest, LostGenerationDoesNotRepeatAfterACallOfTheSurvivingOwner) {
+  const uint64_t lost_generation = take_claim(second, "second", {.lease = 1s})->generation;
+  lose_all_logs();
+  ASSERT_TRUE(update_claim(start_session(), ClaimAction::kRelease));
+  const ClaimResult take = take_claim(start_session(), "second");
+  ASSERT_TRUE(take->won);
+  EXPECT_GT(take->generation, lost_generation);
+}
+
 TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {
   renew_claim(2, 0ms);
   lose_merged_files();

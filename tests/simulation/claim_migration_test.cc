@@ -1,4 +1,5 @@
 // The full load of claims that a release before 0.5.0 has stored.
+#include "client/claims/claim_listing.h"
 #include "core/running_time.h"
 #include "metadata/keys.h"
 #include "schema/keeper_control_messages.h"
@@ -64,6 +65,8 @@ struct ClaimMigrationTest : ClaimLeaderFixture {
     EXPECT_THAT(reply, HasClaimError(ErrorCode::kLeaseLost));
     return reply.claim ? reply.claim->state : ClaimState::kFree;
   }
+
+  std::optional<ClaimListing> listing;
 };
 
 TEST_F(ClaimMigrationTest, EveryClaimKeepsItsState) {
@@ -100,7 +103,8 @@ TEST_F(ClaimMigrationTest, EveryClaimKeepsItsState) {
     for (const char* claim_id : {"finished", "foreign-finish-id"}) {
       const ChangeClaimReply finish = run_call({.action = kFinish, .claim_id = claim_id, .payload = "1"});
       ASSERT_THAT(finish, HasVerdict(kApplied));
-      EXPECT_EQ(finish.claim.value().record.result_id, format_step_id(claim_id, 1));
+      EXPECT_EQ(finish.claim.value().record.result_id,
+                claim_id == std::string("finished") ? format_finish_id(claim_id) : format_step_id(claim_id, 1));
       EXPECT_EQ(finish.claim.value().record.payload_id, claim_id);
     }
     EXPECT_TRUE(list_claims().has_unleased_claims);
@@ -123,6 +127,34 @@ TEST_F(ClaimMigrationTest, LoadNeedsNoCallAndLeasesWaitForTheFirst) {
   EXPECT_EQ(get_state("job"), ClaimState::kHeld);
   simulator.run_for(31s);
   EXPECT_EQ(get_state("job"), ClaimState::kExpired);
+}
+
+TEST_F(ClaimMigrationTest, LeasesWaitForTheFirstCallAlthoughTheyHoldBackTheMergers) {
+  create_story({.retention = 12s});
+  append_update("job", "renew", R"(,"lease":"11s")");
+  simulator.run_for(3s);
+  simulate_upgrade();
+  simulator.run_for(1min);
+  kill_leader();
+  simulator.run_for(30s);
+  reshard_story(2);
+  simulator.run_for(1min);
+  EXPECT_EQ(get_state("job"), ClaimState::kHeld);
+  simulator.run_for(12s);
+  EXPECT_NE(get_state("job"), ClaimState::kHeld);
+}
+
+TEST_F(ClaimMigrationTest, ResultLastsAsLongAsItsClaim) {
+  create_story({.retention = 1min});
+  append_update("job", "finish", R"(,"payload":0.93)");
+  simulator.run_for(30s);
+  simulate_upgrade();
+  simulator.run_for(40s);
+  const ClaimList statuses = *wait_for_result<ClaimList>([&](auto callback) {
+    listing.emplace(session, kPath, std::vector<std::string>{"job"}, ClaimListOptions(), callback);
+  });
+  EXPECT_EQ(statuses.at(0).state, ClaimState::kFinished);
+  EXPECT_EQ(statuses.at(0).result, "0.93");
 }
 
 TEST_F(ClaimMigrationTest, LoadWithoutACallIsRepeatedAfterAnOutageOfTheMergers) {

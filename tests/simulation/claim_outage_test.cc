@@ -284,14 +284,12 @@ TEST_F(LeaseRenewerTest, DoesNotCountAnOutageTowardsALaterRefusal) {
   simulator.get_network().isolate_machine("agent-0");
   simulator.run_for(15s);
   ASSERT_TRUE(update_claim(second, ClaimAction::kRenew));
-  call_coordinator(SetRetentionRequest{kStory, 10s});  // It refuses each renewal.
+  // Each renewal is then refused.
+  call_coordinator(DeleteStoryRequest{kStory, call_coordinator(DescribeStoryRequest{kStory}).layout.story.id});
   simulator.get_network().reconnect_machine("agent-0");
   simulator.run_for(4s);
-  call_coordinator(SetRetentionRequest{kStory, 1h});
-  simulator.run_for(20s);
   ASSERT_FALSE(end);
-  call_coordinator(SetRetentionRequest{kStory, 10s});
-  EXPECT_THAT(wait_for_error(), testing::AnyOf(ErrorCode::kInvalidArgument, ErrorCode::kLeaseLost));
+  EXPECT_THAT(wait_for_error(), testing::AnyOf(ErrorCode::kExpired, ErrorCode::kNotFound));
 }
 
 // The parameter is the claim's first lease.

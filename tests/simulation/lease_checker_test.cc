@@ -58,6 +58,15 @@ TEST_F(LeaseCheckerTest, AcceptsValidHistory) {
   EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
 }
 
+TEST_F(LeaseCheckerTest, AcceptsTwoWinsOfOneCallOnlyAcrossAFailover) {
+  history.leases[0].action.reset();  // Only a listing has seen generation 1.
+  history.leases[0].won = false;
+  history.leases[0].status.value().payload = history.leases[1].payload;
+  expect_violation("one winner");
+  history.leases[1].leader_count = 2;
+  EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+}
+
 TEST_F(LeaseCheckerTest, DetectsEarlyTakeover) {
   history.leases[0].status.value().expires_at = make_timestamp(21);
   expect_violation("lease: a takeover");

@@ -54,8 +54,8 @@ void ClaimListing::read_table_page() {
   while (!unrequested_ids_.empty() && request.claim_ids.size() < kMaxListedClaimCount)
     request.claim_ids.push_back(std::move(unrequested_ids_.extract(unrequested_ids_.begin()).value()));
   if (!operation_ids_) {
-    // An entry in any state overrides a first take without a lease.
-    if (!is_selected(ClaimState::kHeld)) request.states = options_.states;
+    // An entry in any state overrides a first take without a lease, and a replayed release.
+    if (!is_selected(ClaimState::kHeld) && !replays_releases_) request.states = options_.states;
     request.start_after = table_claims_.empty() ? options_.after : table_claims_.rbegin()->first;
     if (options_.limit < kMaxListedClaimCount && options_.limit && table_claims_.empty())
       request.max_count = static_cast<uint32_t>(*options_.limit + 1);
@@ -72,6 +72,11 @@ void ClaimListing::handle_table_page(Result<ListClaimsReply> page) {
     if (!call_->is_story_missing()) return finish_listing(page.error());
     may_be_lost_story_ = page.error().code == ErrorCode::kDataLoss;
     return build_list();
+  }
+  if (page->has_evicted_claims && !operation_ids_ && is_selected(ClaimState::kFree) &&
+      !std::exchange(replays_releases_, true)) {
+    table_claims_.clear();
+    return read_table_page();
   }
   may_be_lost_story_ = may_follow_lost_story(call_->get_layout());
   if (list_.complete_through == Timestamp()) list_.complete_through = page->complete_through;
@@ -100,7 +105,8 @@ void ClaimListing::read_events() {
     }
     if (event_ids.empty()) return build_list();
     options.operation_ids.emplace(event_ids.begin(), event_ids.end());
-  } else if (is_selected(ClaimState::kFinished) || (is_selected(ClaimState::kHeld) && has_unleased_claims_)) {
+  } else if (is_selected(ClaimState::kFinished) || (is_selected(ClaimState::kHeld) && has_unleased_claims_) ||
+             replays_releases_) {
     options.filter.kinds = {std::string(kClaimKind)};
   } else {
     return build_list();
@@ -127,11 +133,14 @@ void ClaimListing::handle_event(const Event& event) {
   if (!options_.limit && decoded->payload)
     payloads_.add_payload(std::string(event.operation_id), event.timestamp, decoded->payload);
   const bool is_finish = record.phase == ClaimPhase::kFinished && event.operation_id == format_finish_id(record.id);
-  if ((!is_finish && !is_unleased_first_take(*decoded, event.operation_id)) || record.updated_at < expired_through_)
+  const bool is_release = replays_releases_ && decoded->type == ClaimEventType::kRelease;
+  if ((!is_finish && !is_release && !is_unleased_first_take(*decoded, event.operation_id)) ||
+      record.updated_at < expired_through_)
     return;
+  const ClaimState unfinished_state = is_release ? ClaimState::kFree : ClaimState::kHeld;
   ReportedClaim& claim = event_claims_[record.id];
   if (record.updated_at >= claim.record.updated_at)
-    claim = {record, is_finish ? ClaimState::kFinished : ClaimState::kHeld};
+    claim = {record, is_finish ? ClaimState::kFinished : unfinished_state};
 }
 
 void ClaimListing::handle_lost_ranges(const Result<std::vector<LostRange>>& lost_ranges) {

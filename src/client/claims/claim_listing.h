@@ -48,6 +48,7 @@ class ClaimListing {
   std::set<std::string> pending_ids_;
   std::optional<std::string> last_read_id_;  // Set if `limit` has ended the read of the table there.
   bool has_unleased_claims_ = false;
+  bool replays_releases_ = false;   // The table lacks some of the free claims.
   bool may_be_lost_story_ = false;  // A recovery may have lost a story with this path, and its claims.
   Timestamp end_;                   // The time of the last page.
   Timestamp expired_through_;

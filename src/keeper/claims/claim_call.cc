@@ -8,6 +8,10 @@ namespace {
 constexpr size_t kFinishIdIndex = 0;
 constexpr size_t kClaimIdIndex = 1;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kLayoutTimeout = 1s;
+constexpr Duration kBatchInterval = 2ms;
+// A take with less time left reports a lease as running rather than wait for a delayed lease clock.
+constexpr Duration kMinTimeoutForCommitDelay = 2s;
 constexpr Duration kMinClockDelay = 50us;
 // A matching event makes a take stale at any time before its range closes.
 constexpr Duration kConditionPollInterval = 250ms;
@@ -70,9 +74,17 @@ bool ClaimCall::require_status(bool is_needed) {
   return false;
 }
 
-bool ClaimCall::require_lease_clock() {
-  if (!store_.get_table().has_unconfirmed_expiry(store_.read_clocks()) || std::exchange(has_confirmed_clock_, true))
-    return true;
+bool ClaimCall::require_lease_clock(const ClaimRecord* current) {
+  const ClaimTime time = store_.read_clocks();
+  if (!store_.get_table().has_unconfirmed_expiry(time)) return true;
+  if (store_.get_commit_delay() > 0ns && request_.deadline - time.partition_clock > kMinTimeoutForCommitDelay &&
+      request_.action == ClaimAction::kTake && current != nullptr && has_running_lease(*current, time) &&
+      !has_running_lease(*current, {time.partition_clock, time.lease_clock + time.unconfirmed_time})) {
+    has_confirmed_clock_ = false;
+    wait_to_retry({ErrorCode::kUnavailable, "the log has delayed the renewals"}, kRetryDelay);
+    return false;
+  }
+  if (std::exchange(has_confirmed_clock_, true)) return true;
   start_wait("no coordinator has confirmed that the leases were running");
   leader_.partition.keeper.claims.coordinator_probe.confirm_availability(scope_.bind([this] { end_wait({}); }));
   return false;
@@ -105,6 +117,7 @@ bool ClaimCall::require_ids(bool needs_claim_id) {
 // Afterwards, the store has the claim's state in memory unless it has none.
 bool ClaimCall::require_record() {
   if (const ClaimRecord* record = store_.find_record(request_.claim_id)) {
+    if (has_running_lease(*record, store_.read_clocks())) return true;  // No cutoff ends it.
     const Duration lead = request_.requests_bound && record->phase == ClaimPhase::kFinished ? kMaxStampBoundLead : 0s;
     return require_status(store_.may_have_expired(record->get_retention_start(), lead));
   }
@@ -112,18 +125,25 @@ bool ClaimCall::require_record() {
   const StoredShard& shard = store_.get_shard();
   const IdRecord* finish = ids_.value().find_original(shard, kFinishIdIndex);
   if (finish != nullptr && finish->timestamp != lookup_.foreign_finish_at) {
-    read_event(format_finish_id(request_.claim_id), finish->timestamp);
-    return false;
+    return require_event(format_finish_id(request_.claim_id), finish->timestamp);
   }
   const IdRecord* take =
       is_generated_id(request_.claim_id) ? nullptr : ids_.value().find_original(shard, kClaimIdIndex);
-  if (take != nullptr && take->timestamp != lookup_.superseded_take_at) {
-    read_event(request_.claim_id, take->timestamp);
-    return false;
-  }
+  if (take != nullptr && take->timestamp != lookup_.superseded_take_at)
+    return require_event(request_.claim_id, take->timestamp);
   // The generation depends on whether any event has expired.
   return require_status(request_.action == ClaimAction::kTake && store_.get_summary().expired_through == Timestamp() &&
                         store_.may_have_expired(shard.record.story.created_at));
+}
+
+// Another call may have changed the claim during the read, so only the lookup's present result selects the event.
+bool ClaimCall::require_event(const std::string& operation_id, Timestamp timestamp) {
+  if (!lookup_.record || lookup_.record->updated_at != timestamp) {
+    read_event(operation_id, timestamp);
+    return false;
+  }
+  store_.cache_record(*lookup_.record);
+  return true;
 }
 
 void ClaimCall::read_event(const std::string& operation_id, Timestamp timestamp) {
@@ -150,13 +170,15 @@ void ClaimCall::handle_event(const std::string& operation_id, Timestamp timestam
   const std::optional<ClaimEvent>& event = outcome.event;
   const bool is_of_claim = event && event->record.id == request_.claim_id;
   if (operation_id != request_.claim_id) {
-    if (is_of_claim && event->record.phase == ClaimPhase::kFinished && event->record.updated_at == timestamp)
-      return store_.cache_record(event->record);
-    lookup_.foreign_finish_at = timestamp;
+    if (is_of_claim && event->record.phase == ClaimPhase::kFinished && event->record.updated_at == timestamp) {
+      lookup_.record = event->record;
+    } else {
+      lookup_.foreign_finish_at = timestamp;
+    }
   } else if (!is_of_claim) {
     fail_call(make_conflict_error(operation_id, fmt::format("of kind {:?}", outcome.kind)), timestamp);
   } else if (is_unleased_first_take(*event, operation_id) && event->record.updated_at == timestamp) {
-    store_.cache_record(event->record);
+    lookup_.record = event->record;
   } else {
     lookup_.superseded_take_at = timestamp;
     lookup_.has_won_take = event->type == ClaimEventType::kTake && !(event->legacy && event->legacy->unchanged_since);
@@ -167,8 +189,13 @@ void ClaimCall::decide_change() {
   const ClaimRecord* current = store_.find_record(request_.claim_id);
   const ClaimDecision decision = decide_claim_change(request_, current, store_.get_table(), store_.read_clocks());
   if (decision.error) return fail_call(*decision.error);
+  if (request_.action == ClaimAction::kRenew && current->phase == ClaimPhase::kTaken &&
+      store_.get_table().has_pending_take(request_.claim_id)) {
+    wait_cause_ = {ErrorCode::kUnavailable, "its lease has expired, and it has a take with unchanged_since"};
+    return;
+  }
   if (!decision.stores_event) {
-    if (decision.verdict != ClaimVerdict::kApplied && !require_lease_clock()) return;
+    if (decision.verdict != ClaimVerdict::kApplied && !require_lease_clock(current)) return;
     // A member may have ended.
     const bool may_have_room = decision.verdict == ClaimVerdict::kPoolFull &&
                                !store_.get_table().get_entries().empty() &&
@@ -176,13 +203,16 @@ void ClaimCall::decide_change() {
     if (require_status(may_have_room)) finish_call(decision.verdict);
     return;
   }
-  const size_t max_table_bytes = leader_.partition.keeper.options.claim_table_bytes / 2;
-  if (current == nullptr && (request_.lease || request_.unchanged_since) &&
-      store_.get_table().get_memory_bytes() >= max_table_bytes) {
-    return fail_call(
-        make_error(ErrorCode::kOverloaded,
-                   "story {} has {} unfinished claims, which is its limit; finish some, or use another story",
-                   store_.get_shard().record.story.path, store_.get_table().get_entries().size()));
+  if (current == nullptr && (request_.lease || request_.unchanged_since) && !store_.try_make_room()) {
+    return fail_call(make_error(
+        ErrorCode::kOverloaded,
+        "story {} has {} unfinished claims, which is its limit; finish or release some, or use another story",
+        store_.get_shard().record.story.path, store_.get_table().get_entries().size()));
+  }
+  if (current == nullptr && store_.may_have_ended_fence()) {
+    return wait_to_retry(
+        {ErrorCode::kUnavailable, "a shorter retention may have ended a claim whose writers are fenced"},
+        kConditionPollInterval);
   }
   if (!require_retention(current)) return;
   if (request_.action != ClaimAction::kTake) {
@@ -190,19 +220,19 @@ void ClaimCall::decide_change() {
       store_update();
   } else if (request_.unchanged_since && stage_ == Stage::kDeciding) {
     check_condition();
-  } else if (require_storage()) {
-    store_take(decision);
+  } else if (require_storage() && require_pool_slot(decision.admission)) {
+    store_take();
   }
 }
 
-// A shorter retention could end the claim during its lease.
+// A lease that does not fit the retention needs two checkpoints in each retention period, so no call may start one.
 bool ClaimCall::require_retention(const ClaimRecord* current) {
-  const std::optional<Duration> held_lease = request_.action == ClaimAction::kRenew ? current->lease : std::nullopt;
-  const std::optional<Duration> lease = request_.lease ? request_.lease : held_lease;
-  if (!lease || *lease + kClaimRetentionMargin <= store_.get_min_retention()) return true;
+  const std::optional<Duration> lease = request_.lease;
+  if (!lease || (request_.action == ClaimAction::kRenew && lease <= current->lease) ||
+      *lease + kClaimRetentionMargin <= store_.get_min_retention())
+    return true;
   if (!require_status(true)) return false;
-  // Refusing the same lease again would only end it sooner.
-  if (retention_ ? *lease + kClaimRetentionMargin <= *retention_ : lease <= held_lease) return true;
+  if (retention_ && *lease + kClaimRetentionMargin <= *retention_) return true;
   const std::string& path = store_.get_shard().record.story.path;
   if (retention_) {
     fail_call(make_error(ErrorCode::kInvalidArgument,
@@ -224,6 +254,12 @@ bool ClaimCall::require_storage() {
                                                     : fail_call(storable.error());
     return false;
   }
+  // Appends leave this much of the backlog free, and the rest of it is for renewals.
+  if (request_.action != ClaimAction::kRenew &&
+      leader_.proposer.get_backlog_bytes() > 3 * leader_.partition.keeper.options.commit_backlog_bytes) {
+    wait_to_retry({ErrorCode::kOverloaded, "too many requests wait for the partition's log"}, kRetryDelay);
+    return false;
+  }
   ClusterClock& clock = leader_.partition.keeper.node.clock;
   const Timestamp now = leader_.partition.log.advance_clock();
   const Timestamp required_clock =
@@ -232,6 +268,15 @@ bool ClaimCall::require_storage() {
   wait_to_retry(make_error(ErrorCode::kUnavailable, "the stamp must be above {}, but the keeper's time is {}",
                            required_clock, now),
                 std::clamp(required_clock - clock.get_time(), kMinClockDelay, kRetryDelay));
+  return false;
+}
+
+bool ClaimCall::require_pool_slot(const PoolAdmission& admission) {
+  for (const ClaimRecord& revoked : admission.revoked) store_.store_checkpoint(revoked);
+  if (!admission.needs_more) return true;
+  leader_.proposer.request_entry();
+  wait_to_retry(make_error(ErrorCode::kUnavailable, "pool {:?} has more expired members to revoke", request_.pool),
+                kBatchInterval);
   return false;
 }
 
@@ -247,6 +292,7 @@ void ClaimCall::check_condition() {
                : fail_call({ErrorCode::kInvalidArgument, cause});
   }
   const StoryDescriptor& story = store_.get_shard().record.story;
+  if (!require_layout()) return;
   ClaimCondition condition{std::max(unchanged_since, unchanged_through_),
                            {.kinds = request_.unchanged_kinds, .run_ids = request_.unchanged_run_ids},
                            request_.nonce};
@@ -260,8 +306,28 @@ void ClaimCall::check_condition() {
     if (!store_.is_open()) return;
     outcome ? handle_condition(*outcome) : end_wait(outcome.error());
   };
-  condition_check_ =
-      std::make_unique<ConditionCheck>(leader_.partition.keeper.session, story.path, std::move(condition), on_outcome);
+  Session& session = leader_.partition.keeper.session;
+  // Only a coordinator knows what happened to the path before this story.
+  const bool uses_layout = !session.has_cached_layout(story.path, story.id) && condition.start >= story.created_at;
+  condition_check_ = std::make_unique<ConditionCheck>(session, story.path, std::move(condition), on_outcome,
+                                                      uses_layout ? layout_ : std::nullopt);
+}
+
+bool ClaimCall::require_layout() {
+  Session& session = leader_.partition.keeper.session;
+  const StoryDescriptor& story = store_.get_shard().record.story;
+  if (layout_ || session.has_cached_layout(story.path, story.id)) return true;
+  start_wait("no coordinator or keeper has reported the story's shards");
+  session.update_route(leader_.partition.log.get_route());  // It names keepers that can be asked.
+  StoryLayout known_layout = store_.make_layout();
+  known_layout.expired_through = store_.get_summary().expired_through;
+  session.fetch_story_shards({.path = story.path}, std::move(known_layout), kLayoutTimeout,
+                             scope_.bind([this](const Result<StoryLayout>& layout) {
+                               if (!store_.is_open()) return;
+                               if (layout) layout_ = *layout;
+                               end_wait(layout ? Result<void>() : layout.error());
+                             }));
+  return false;
 }
 
 void ClaimCall::handle_condition(const ConditionCheck::Outcome& outcome) {
@@ -284,18 +350,20 @@ void ClaimCall::handle_condition(const ConditionCheck::Outcome& outcome) {
   end_wait({});
 }
 
-void ClaimCall::store_take(const ClaimDecision& decision) {
+void ClaimCall::store_take() {
   const StoredShard& shard = store_.get_shard();
   ClaimEventWriter& writer = store_.get_writer();
-  for (const ClaimRecord& revoked : decision.revoked) store_.store_checkpoint(revoked);
   const ClaimRecord* current = store_.find_record(request_.claim_id);
   const ClaimSummary& summary = store_.get_summary();
   const Timestamp lost_through = std::max(summary.lost_through, shard.record.lost_through);
+  const bool may_be_evicted = summary.has_evicted_claims && lookup_.superseded_take_at != Timestamp();
   const bool may_have_ended = request_.may_have_former_claim || shard.record.story.may_repeat_claims ||
-                              lookup_.has_won_take || summary.expired_through != Timestamp() ||
+                              lookup_.has_won_take || may_be_evicted || summary.expired_through != Timestamp() ||
                               (!retention_ && store_.may_have_expired(shard.record.story.created_at));
-  const bool may_have_missed_take =
-      current != nullptr ? current->updated_at < lost_through : may_have_ended || lost_through != Timestamp();
+  // A later call of the surviving owner does not show that the lost range had no take.
+  const bool may_have_missed_take = current != nullptr
+                                        ? current->taken_at < std::max(lost_through, shard.record.last_loss_at)
+                                        : may_have_ended || lost_through != Timestamp();
   const bool is_first = current == nullptr && ids_.value().find_original(shard, kClaimIdIndex) == nullptr;
   if (is_first) ids_.value().log_id_floor(shard, leader_.proposer);
   const ClaimTime time = store_.allocate_stamp();
@@ -338,12 +406,12 @@ void ClaimCall::store_update() {
 
 void ClaimCall::store_confirmation() {
   // An expired member may have been renewed during the wait.
-  const std::optional<std::vector<ClaimRecord>> revoked_members =
-      request_.pool.empty() ? std::vector<ClaimRecord>()
-                            : store_.get_table().plan_admission(request_.pool, request_.pool_limit, request_.claim_id,
-                                                                store_.read_clocks());
-  if (!revoked_members) return finish_call(ClaimVerdict::kPoolFull);
-  for (const ClaimRecord& revoked : *revoked_members) store_.store_checkpoint(revoked);
+  const PoolAdmission admission = request_.pool.empty()
+                                      ? PoolAdmission()
+                                      : store_.get_table().plan_admission(request_.pool, request_.pool_limit,
+                                                                          request_.claim_id, store_.read_clocks());
+  if (admission.is_full) return finish_call(ClaimVerdict::kPoolFull);
+  if (!require_pool_slot(admission)) return;
   const ClaimTime time = store_.allocate_stamp();
   store_.store_event(make_confirmation_event(pending_record_, time),
                      store_.get_writer().generate_id(time.partition_clock), time.partition_clock);
@@ -404,6 +472,8 @@ void ClaimCall::finish_call(ClaimVerdict verdict) {
   reply.claim = report_claim(*record, time, request_.action);
   if (verdict == ClaimVerdict::kApplied && request_.requests_bound)
     reply.stamp_bound = get_stamp_bound(*record, time.partition_clock, retention_.value_or(store_.get_min_retention()));
+  if (verdict == ClaimVerdict::kApplied && record->phase == ClaimPhase::kFinished)
+    store_.record_finish_fence(*record, std::max(record->fenced_until, reply.stamp_bound));
 }
 
 }  // namespace storylog::keeper

@@ -10,8 +10,8 @@
 
 namespace storylog::keeper {
 
-// One call that changes a claim, from its first attempt until its reply is decided. Only one call of a claim advances
-// at a time.
+// One call that changes a claim, from its first attempt until its reply is decided. Apart from renewals, only one call
+// of a claim advances at a time.
 //
 // Invariant: the call decides and stores in one task, from the table and the id check as they are in that task. What
 // it has fetched earlier is only ever an input that stays true: a retention, a stored event, or a final range.
@@ -40,27 +40,33 @@ class ClaimCall {
 
   // What the events with the claim's id and its finish id say of a claim that is not in memory.
   struct Lookup {
-    Timestamp foreign_finish_at;   // Of an event with the finish id that is not a finish.
-    Timestamp superseded_take_at;  // Of a claim event with the claim's id that does not hold its state.
-    bool has_won_take = false;     // That take has won, so its later events are lost.
+    Timestamp foreign_finish_at;        // Of an event with the finish id that is not a finish.
+    Timestamp superseded_take_at;       // Of a claim event with the claim's id that does not hold its state.
+    bool has_won_take = false;          // That take has won, so its later events are lost.
+    std::optional<ClaimRecord> record;  // Of a finish or an unleased first take that has been read.
   };
 
   // Each `require` step returns true if the call may continue. Otherwise it has set `reply_`, or the call waits.
   bool require_table();
   // Fetches the cutoff and the retention, unless `is_needed` is false or the call has tried already.
   bool require_status(bool is_needed);
-  // Lets the lease clock catch up once, if a lease may have expired.
-  bool require_lease_clock();
+  // Lets the lease clock catch up, if a lease may have expired.
+  bool require_lease_clock(const ClaimRecord* current);
   bool require_ids(bool needs_claim_id);
   bool require_record();
+  bool require_event(const std::string& operation_id, Timestamp timestamp);
   void read_event(const std::string& operation_id, Timestamp timestamp);
   void handle_event(const std::string& operation_id, Timestamp timestamp, const ClaimEventRead::Outcome& outcome);
   void decide_change();
   bool require_retention(const ClaimRecord* current);
   bool require_storage();
+  // Stores the revocations. Unless they are the last ones, the call waits and then decides again.
+  bool require_pool_slot(const PoolAdmission& admission);
+  // Finds all shards of the story, from the keepers if no coordinator answers.
+  bool require_layout();
   void check_condition();
   void handle_condition(const ConditionCheck::Outcome& outcome);
-  void store_take(const ClaimDecision& decision);
+  void store_take();
   void store_update();
   void store_confirmation();
   void cancel_pending_take();
@@ -89,6 +95,7 @@ class ClaimCall {
   bool checks_claim_id_ = false;       // A finish does not, since that lookup would need a merger.
   std::optional<std::string> lookup_failure_;  // The last one, which explains a timeout during the retry.
   Lookup lookup_;
+  std::optional<StoryLayout> layout_;  // The result of require_layout's request.
   Timestamp unchanged_through_;
   ClaimRecord pending_record_;  // From kPending on.
   std::string pending_event_id_;

@@ -8,6 +8,7 @@ namespace storylog::keeper {
 namespace {
 
 constexpr size_t kMaxConditionCheckCount = 32;
+constexpr size_t kMaxResultBytes = 64 * kMiB;
 constexpr Duration kMergerTimeout = 1s;
 
 }  // namespace
@@ -72,8 +73,12 @@ void ClaimLoader::apply_event(const Event& event) {
   if (!decoded) return;
   if (decoded->type != ClaimEventType::kPendingTake) undecided_takes_.erase(decoded->record.id);
   claims_.has_unleased_claims |= is_unleased_first_take(*decoded, event.operation_id);
+  if (const auto result = claims_.legacy_results.extract(decoded->record.id)) result_bytes_ -= result.mapped().size();
   if (decoded->legacy) return apply_legacy_step(std::move(*decoded), event);
   claims_.table.apply_event(*decoded, event.operation_id, event.timestamp);
+  if (eviction_limit_)
+    claims_.has_evicted_claims |=
+        claims_.table.evict_released_claims(*eviction_limit_, /*has_unleased_claims=*/true, event.timestamp);
 }
 
 void ClaimLoader::apply_legacy_step(ClaimEvent step, const Event& event) {
@@ -84,6 +89,10 @@ void ClaimLoader::apply_legacy_step(ClaimEvent step, const Event& event) {
   // The id owner finds a generated id only in its own hash range.
   if (is_unleased_first_take(step, event.operation_id) && !is_generated_id(claim_id))
     return claims_.table.remove_entry(claim_id);
+  if (step.type == ClaimEventType::kFinish && step.payload && result_bytes_ + step.payload->size() <= kMaxResultBytes) {
+    result_bytes_ += step.payload->size();
+    claims_.legacy_results[claim_id] = std::move(*step.payload);
+  }
   if (legacy.unchanged_since) {
     undecided_takes_[claim_id] = {{.start = *legacy.unchanged_since,
                                    .filter = {.kinds = std::move(legacy.kinds)},

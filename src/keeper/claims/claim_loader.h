@@ -9,18 +9,24 @@
 
 namespace storylog::keeper {
 
+using ClaimResults = std::map<std::string, std::string>;  // By claim id.
+
 struct LoadedClaims {
   ClaimTable table;
   bool has_unleased_claims = false;
   Timestamp lost_through;             // The end of the last lost range that was read across, or the epoch.
   bool has_unreadable_range = false;  // One of those ranges is a segment that no operator has given up.
   Timestamp last_legacy_at;           // The stamp of the newest event of a release before 0.5.0, or the epoch.
+  bool has_evicted_claims = false;
+  ClaimResults legacy_results;  // Of the entries that such a release has finished, as far as they fit a limit.
 };
 
 // Builds a story's table by replaying its claim events up to now. No claim event may be proposed meanwhile.
 class ClaimLoader {
  public:
-  ClaimLoader(Session& session, StoryDescriptor story) : session_(session), story_(std::move(story)) {}
+  // With `eviction_limit`, see ClaimTable::evict_released_claims.
+  ClaimLoader(Session& session, StoryDescriptor story, std::optional<size_t> eviction_limit)
+      : session_(session), story_(std::move(story)), eviction_limit_(eviction_limit) {}
 
   // Reads from `start`, or from where a failed call stopped if that is later. With `layout`, reads only its shards and
   // their predecessors, and needs no coordinator. It skips the events that `mergers` have deleted, but no other expired
@@ -50,6 +56,8 @@ class ClaimLoader {
 
   Session& session_;
   const StoryDescriptor story_;
+  const std::optional<size_t> eviction_limit_;
+  size_t result_bytes_ = 0;  // Of LoadedClaims::legacy_results.
   std::optional<StoryLayout> layout_;
   std::vector<NodeEndpoint> mergers_;
   Callback<void> callback_;

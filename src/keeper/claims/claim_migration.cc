@@ -6,6 +6,7 @@ namespace storylog::keeper {
 namespace {
 
 constexpr size_t kBatchClaimCount = 512;
+constexpr size_t kBatchResultBytes = 256 * kKiB;
 
 }  // namespace
 
@@ -58,10 +59,12 @@ Result<bool> ClaimMigration::advance_migration(const StoredShard& shard, Timesta
 void ClaimMigration::select_batch(const StoredShard& shard) {
   std::vector<std::string> finish_ids;
   const ClaimTable::Entries& entries = table_.get_entries();
-  for (auto entry = entries.upper_bound(last_claim_id_); entry != entries.end() && batch_.size() < kBatchClaimCount;
-       ++entry) {
+  size_t result_bytes = 0;
+  for (auto entry = entries.upper_bound(last_claim_id_);
+       entry != entries.end() && batch_.size() < kBatchClaimCount && result_bytes < kBatchResultBytes; ++entry) {
     const ClaimRecord& record = batch_.emplace_back(entry->second.record);
     if (record.phase == ClaimPhase::kFinished) finish_ids.push_back(format_finish_id(record.id));
+    if (const auto result = results_.find(record.id); result != results_.end()) result_bytes += result->second.size();
     last_claim_id_ = record.id;
   }
   if (!finish_ids.empty()) finish_ids_.emplace(leader_.partition, shard, finish_ids, on_progress_);
@@ -78,8 +81,13 @@ void ClaimMigration::store_batch(const StoredShard& shard) {
     const Timestamp stamp = writer_.allocate_stamp();
     const std::string operation_id = gets_finish_id ? format_finish_id(record.id) : writer_.generate_id(stamp);
     if (gets_finish_id) record.updated_at = stamp;  // The id stays taken for that long.
-    const ClaimEvent event{gets_finish_id ? ClaimEventType::kFinishReference : ClaimEventType::kCheckpoint,
-                           std::move(record)};
+    ClaimEvent event{gets_finish_id ? ClaimEventType::kFinishReference : ClaimEventType::kCheckpoint,
+                     std::move(record)};
+    if (auto result = results_.extract(event.record.id); result && gets_finish_id) {
+      event.payload = std::move(result.mapped());
+      event.record.result_id = operation_id;
+      event.record.finished_at = stamp;
+    }
     writer_.store_claim_event(event, operation_id, stamp);
     table_.apply_event(event, operation_id, stamp);
   }

@@ -19,12 +19,18 @@ void remove_unpaused_claims(ClaimTable& table, Timestamp cutoff, Timestamp pause
 void restart_leases(LoadedClaims& claims, Timestamp now);
 
 // Stores one event for each entry of a fully loaded table, after which a replay of only those events yields the table.
-// A finished claim gets its finish id instead, and leaves the table.
+// A finished claim gets its finish id instead, and leaves the table. That event repeats the result, which would
+// otherwise expire before the claim ends.
 class ClaimMigration {
  public:
   // `on_progress` runs when advance_migration should be called again, and may destroy the migration.
-  ClaimMigration(const ClaimLeader& leader, ClaimEventWriter& writer, ClaimTable& table, Task on_progress)
-      : leader_(leader), writer_(writer), table_(table), on_progress_(std::move(on_progress)) {}
+  ClaimMigration(const ClaimLeader& leader, ClaimEventWriter& writer, ClaimTable& table, ClaimResults results,
+                 Task on_progress)
+      : leader_(leader),
+        writer_(writer),
+        table_(table),
+        results_(std::move(results)),
+        on_progress_(std::move(on_progress)) {}
 
   // Stores at most one batch. Yields true once all events are proposed. After an error, it may be called again.
   Result<bool> advance_migration(const StoredShard& shard, Timestamp cutoff);
@@ -36,6 +42,7 @@ class ClaimMigration {
   const ClaimLeader& leader_;
   ClaimEventWriter& writer_;
   ClaimTable& table_;
+  ClaimResults results_;
   const Task on_progress_;
   std::string last_claim_id_;  // Of the batches so far.
   std::vector<ClaimRecord> batch_;

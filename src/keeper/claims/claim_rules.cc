@@ -40,15 +40,10 @@ ClaimDecision decide_take(const ChangeClaimRequest& request, const ClaimRecord* 
                                    request.claim_id));
   }
   if (request.pool.empty()) return {.stores_event = true};
-  auto revoked = table.plan_admission(request.pool, request.pool_limit, request.claim_id, time);
-  if (!revoked) return {ClaimVerdict::kPoolFull};
-  if (request.unchanged_since) revoked->clear();  // Its confirmation revokes them.
-  return {.stores_event = true, .revoked = std::move(*revoked)};
-}
-
-bool is_holder(const ChangeClaimRequest& request, const ClaimRecord& record) {
-  return record.owner == request.owner && record.generation == request.generation &&
-         record.taken_at == request.taken_at.value_or(record.taken_at);
+  PoolAdmission admission = table.plan_admission(request.pool, request.pool_limit, request.claim_id, time);
+  if (admission.is_full) return {ClaimVerdict::kPoolFull};
+  if (request.unchanged_since) admission = {};  // Its confirmation revokes the members.
+  return {.stores_event = true, .admission = std::move(admission)};
 }
 
 bool has_requested_event(const ChangeClaimRequest& request, const ClaimRecord& record) {
@@ -91,6 +86,11 @@ ClaimEvent make_released_fence_event(ClaimRecord record, Timestamp stamp) {
 }
 
 }  // namespace
+
+bool is_holder(const ChangeClaimRequest& request, const ClaimRecord& record) {
+  return record.owner == request.owner && record.generation == request.generation &&
+         record.taken_at == request.taken_at.value_or(record.taken_at);
+}
 
 void start_lease(ClaimRecord& record, ClaimTime time, Duration min_duration) {
   if (!record.lease) return;
@@ -137,6 +137,9 @@ ClaimEvent make_take_event(const ChangeClaimRequest& request, const ClaimRecord*
                      .lease = request.lease};
   if (current != nullptr && !may_have_missed_take)
     record.unreleased_generations = list_unreleased_generations(*current);
+  record.is_evictable = current != nullptr
+                            ? current->is_evictable
+                            : request.lease || request.unchanged_since || operation_id != request.claim_id;
   start_lease(record, time);
   return {request.unchanged_since ? ClaimEventType::kPendingTake : ClaimEventType::kTake, std::move(record),
           request.payload};

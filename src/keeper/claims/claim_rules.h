@@ -12,9 +12,12 @@ namespace storylog::keeper {
 struct ClaimDecision {
   ClaimVerdict verdict = ClaimVerdict::kApplied;
   std::optional<Error> error;  // With kFailed.
-  bool stores_event = false;   // The verdict holds only once the call's event is stored, after those of `revoked`.
-  std::vector<ClaimRecord> revoked;
+  bool stores_event = false;   // The verdict holds only once the call's event is stored, after those of `admission`.
+  PoolAdmission admission;
 };
+
+// Returns whether the update `request` names the owner and the generation of `record`.
+bool is_holder(const ChangeClaimRequest& request, const ClaimRecord& record);
 
 // Starts the lease of `record`, if it has one, so that it lasts for at least `min_duration`.
 void start_lease(ClaimRecord& record, ClaimTime time, Duration min_duration = {});

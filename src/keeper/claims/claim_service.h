@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "keeper/claims/answered_calls.h"
 #include "keeper/claims/claim_call.h"
 #include "keeper/claims/full_load_queue.h"
 
@@ -15,8 +16,11 @@ namespace storylog::keeper {
 // stop_leading. See docs/internals/claims.md.
 //
 // Invariants:
-// - A call runs at most once in this epoch: its reply is remembered until its deadline, and no later attempt starts it.
-// - The calls of one claim run in the order of their arrival.
+// - Unless it is repeatable, a call runs at most once in this epoch: no attempt starts it after its deadline, and
+//   `answered_calls_` has it until then.
+// - A renewal waits for no other call but a pending take. The other calls of one claim run in the order of their
+// arrival.
+// - Calls and listings advance only in jobs of the keeper's schedulers.
 // - A reply is sent after the commit of an entry that follows the decision, so every later leader agrees with it.
 class ClaimService {
  public:
@@ -26,6 +30,8 @@ class ClaimService {
 
   void handle_request(ChangeClaimRequest request, Responder<ChangeClaimReply> responder);
   void handle_request(ListClaimsRequest request, Responder<ListClaimsReply> responder);
+  // Required for a request that is rejected for overload instead of being passed to handle_request.
+  void handle_shed_request(const ChangeClaimRequest& request);
   // Loads the table although no call needs it, so that its claims end or are extended, and the mergers may delete more.
   void load_table(ShardId shard);
   // Required after each entry that ends a shard. Does not call the log.
@@ -44,23 +50,38 @@ class ClaimService {
     std::unique_ptr<ClaimCall> call;
     std::vector<Responder<ChangeClaimReply>> responders;  // Of its attempts.
     std::unique_ptr<Timer> deadline_timer;
+    bool is_scheduled = false;
   };
-  using CallQueue = std::list<WaitingCall>;
+  using CallList = std::list<WaitingCall>;
+
+  struct ClaimQueue {
+    CallList renewals;
+    CallList other_calls;  // Only the first one advances.
+
+    CallList& get_calls(const ChangeClaimRequest& request) {
+      return request.action == ClaimAction::kRenew ? renewals : other_calls;
+    }
+  };
 
   struct WaitingListing {
     ListClaimsRequest request;
     Responder<ListClaimsReply> responder;
     MonotonicTime deadline;
+    size_t size_bytes = 0;
     // Each of these is at most one request to a coordinator.
     enum class Check : uint8_t { kUnchecked, kRequested, kChecked };
     Check cutoff = Check::kUnchecked;
     Check lease_clock = Check::kUnchecked;
+    bool is_large = false;
+    bool is_scheduled = false;
     CallbackScope scope;
   };
+  using ListingIterator = std::list<WaitingListing>::iterator;
 
   struct Story {
     std::unique_ptr<ClaimStore> store;
-    std::map<std::string, CallQueue> queues;  // By claim id. None is empty.
+    std::string chronicle;
+    std::map<std::string, ClaimQueue> queues;  // By claim id. None is empty.
     std::list<WaitingListing> listings;
     MonotonicTime request_time;
 
@@ -72,15 +93,27 @@ class ClaimService {
   Story* require_story(ShardId shard, const Responder<Reply>& responder);
   // Requires an open id owner.
   Story& open_story(ShardId shard);
-  std::optional<Rejection> admit_call(const ChangeClaimRequest& request, const Story& story);
+  // Answers a repeated attempt, or adds it to its waiting call. Returns false for a call's first attempt.
+  bool try_join_call(const ChangeClaimRequest& request, const Responder<ChangeClaimReply>& responder);
+  // Returns the reply to a call that may not start.
+  std::optional<ChangeClaimReply> admit_call(const ChangeClaimRequest& request, const Story& story);
+  ChronicleUsage& get_usage(const ChangeClaimRequest& request);
   // Returns null unless the story's shard is open.
   Story* find_open_story(ShardId shard);
   void resume_story(ShardId shard);
-  void resume_queue(ShardId shard, const std::string& claim_id);
-  void expire_call(ShardId shard, const std::string& claim_id, CallQueue::iterator waiting);
-  void finish_call(CallQueue& queue, CallQueue::iterator waiting, ChangeClaimReply reply);
-  // Returns whether the listing was answered.
-  bool try_finish_listing(Story& story, std::list<WaitingListing>::iterator listing);
+  // Adds the keys of the calls of `queue` that may advance, the renewals first.
+  static void add_runnable_calls(const ClaimQueue& queue, std::vector<CallKey>& keys);
+  // These two ignore a call that no longer waits.
+  void schedule_call(const CallKey& key);
+  Duration advance_call(const CallKey& key);
+  void expire_call(const CallKey& key);
+  void finish_call(Story& story, CallList::iterator waiting, ChangeClaimReply reply);
+  void schedule_listing(Story& story, ListingIterator listing);
+  // Returns the time that it has used, as does advance_call.
+  Duration advance_listing(Story& story, ListingIterator listing);
+  // Returns whether the listing need not wait for a coordinator.
+  bool check_listing(Story& story, ListingIterator listing);
+  void remove_listing(Story& story, ListingIterator listing);
   void remove_ended_stories();
   void reject_story(Story& story, const Rejection& rejection, bool waits_for_commit);
   // Runs one full load at a time before any call needs it, so that a later outage of the archive delays no call.
@@ -90,10 +123,14 @@ class ClaimService {
   const ClaimLeader leader_;
   LeaseClock lease_clock_;
   std::map<ShardId, Story> stories_;
-  std::map<CallKey, WaitingCall*> waiting_calls_;
-  size_t waiting_bytes_ = 0;
-  std::map<CallKey, ChangeClaimReply> replies_;
-  std::multimap<Timestamp, std::map<CallKey, ChangeClaimReply>::iterator> replies_by_deadline_;
+  std::map<CallKey, CallList::iterator> waiting_calls_;
+  // The bytes of the waiting requests. Each kind has its own limit, so that it cannot displace another.
+  ChronicleUsage renewal_bytes_{leader_.partition.keeper.options.append_queue_bytes / 2};
+  ChronicleUsage call_bytes_{leader_.partition.keeper.options.append_queue_bytes / 2};
+  ChronicleUsage listing_bytes_{leader_.partition.keeper.options.append_queue_bytes / 2};
+  AnsweredCalls answered_calls_{leader_.partition.keeper.options.claim_nonce_count};
+  // Of the replies to large listings. A commit encodes them all in one task.
+  std::shared_ptr<size_t> uncommitted_record_count_ = std::make_shared<size_t>();
   size_t table_bytes_ = 0;  // This partition's part of ClaimContext::table_bytes.
   FullLoadQueue full_loads_;
   std::optional<ShardId> background_shard_;  // Its full load may be running.

@@ -1,12 +1,15 @@
 #include "keeper/claims/claim_store.h"
 
 #include "core/logging.h"
+#include "keeper/claims/claim_rules.h"
 
 namespace storylog::keeper {
 namespace {
 
 constexpr Duration kCheckpointAge = 20s;
 constexpr Duration kRetryDelay = 50ms;
+constexpr Duration kExtensionBatchInterval = 2ms;
+constexpr Duration kFinishFenceSlack = 5s;  // Bounds how often the end of the finished claims' fences is logged.
 constexpr Duration kMaxUnrequestedRetryDuration = 1min;
 // A segment that had no readable copy may have one again.
 constexpr Duration kReadOnlyLifetime = 5s;
@@ -18,7 +21,8 @@ ClaimStore::ClaimStore(const ClaimLeader& leader, LeaseClock& lease_clock, Shard
       lease_clock_(lease_clock),
       shard_(shard),
       on_change_(std::move(on_change)),
-      retry_timer_(leader.partition.keeper.node.runtime.create_timer()) {
+      retry_timer_(leader.partition.keeper.node.runtime.create_timer()),
+      extension_timer_(leader.partition.keeper.node.runtime.create_timer()) {
   discard_table();
 }
 
@@ -73,8 +77,14 @@ void ClaimStore::start_read_only_load() {
   start_needed_load(/*is_change=*/false);
 }
 
-Result<void> ClaimStore::require_table(bool is_change) {
+void ClaimStore::request_table() {
   is_requested_ = true;
+  start_needed_load(/*is_change=*/false);
+  update_lease_clock();
+}
+
+Result<void> ClaimStore::require_table(bool is_change) {
+  is_requested_ = has_call_ = true;
   start_needed_load(is_change);
   update_lease_clock();
   const ShardRecord& record = get_record();
@@ -116,11 +126,16 @@ void ClaimStore::start_load(bool is_full) {
     state_ = State::kReady;
     return report_load();
   }
-  if (is_full) summary_ = {.expired_through = summary_.expired_through, .is_lease_clock_stopped = true};
+  if (is_full)
+    summary_ = {.expired_through = summary_.expired_through,
+                .is_lease_clock_stopped = true,
+                .finish_fence_end = summary_.finish_fence_end,
+                .finish_fence_age = summary_.finish_fence_age};
   state_ = State::kLoading;
   may_migrate_ = can_start_migration();
   finds_all_events_ = are_surviving_events_published();
-  loader_ = std::make_unique<ClaimLoader>(leader_.partition.keeper.session, get_record().story);
+  loader_ = std::make_unique<ClaimLoader>(leader_.partition.keeper.session, get_record().story,
+                                          is_full ? get_eviction_limit() : std::nullopt);
   continue_load();
 }
 
@@ -182,6 +197,10 @@ void ClaimStore::finish_full_load(LoadedClaims claims) {
   restart_leases(claims, leader_.partition.log.advance_clock());
   summary_.has_unleased_claims = claims.has_unleased_claims;
   summary_.lost_through = claims.lost_through;
+  summary_.has_evicted_claims = claims.has_evicted_claims;
+  // No client of that release can renew at this one.
+  summary_.awaits_first_call =
+      !has_call_ && claims.last_legacy_at != Timestamp() && !claims.table.get_entries().empty();
   table_ = std::move(claims.table);
   if (cutoff > table_.get_min_retention_start())
     extend_endangered_leases(status_.retention.value_or(Duration::max()), cutoff);
@@ -196,7 +215,7 @@ void ClaimStore::finish_full_load(LoadedClaims claims) {
   }
   if (finds_all_events_ && (!claims.has_unreadable_range || claims.lost_through <= cutoff)) log_paused_leases();
   if (!is_migrating) return on_change_();
-  migration_ = std::make_unique<ClaimMigration>(leader_, writer_, table_, [this] {
+  migration_ = std::make_unique<ClaimMigration>(leader_, writer_, table_, std::move(claims.legacy_results), [this] {
     if (is_open()) continue_migration();
   });
   continue_migration();
@@ -208,8 +227,7 @@ void ClaimStore::log_paused_leases() {
   Timestamp oldest_update = Timestamp::max();
   for (const auto& [claim_id, entry] : table_.get_entries()) {
     const ClaimRecord& claim = entry.record;
-    if (claim.phase == ClaimPhase::kTaken && claim.lease && get_remaining_lease(claim, time) > 0ns)
-      oldest_update = std::min(oldest_update, claim.updated_at);
+    if (has_running_lease(claim, time)) oldest_update = std::min(oldest_update, claim.updated_at);
   }
   ShardRecord record = get_record();
   if (record.claims || oldest_update <= record.paused_leases_from) return;
@@ -247,9 +265,31 @@ void ClaimStore::continue_migration() {
   on_change_();
 }
 
+bool ClaimStore::can_store_events() const {
+  return state_ == State::kReady && find_unaccepted_loss() == Timestamp() && check_storage() && can_allocate_stamp();
+}
+
+void ClaimStore::handle_delayed_renewal(const ChangeClaimRequest& renewal) {
+  if (!require_table(/*is_change=*/true) || !can_store_events()) return;
+  const ClaimRecord* current = table_.find_record(renewal.claim_id);
+  if (current == nullptr || !is_holder(renewal, *current) || table_.has_pending_take(current->id)) return;
+  const ClaimTime now = read_clocks();
+  if (!has_running_lease(*current, now) ||
+      get_remaining_lease(*current, {now.partition_clock, now.lease_clock + now.unconfirmed_time}) >
+          *current->lease / 2)
+    return;
+  ClaimRecord record = *current;
+  const ClaimTime time = allocate_stamp();
+  start_lease(record, time);
+  record.extended_at = time.partition_clock;
+  store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(time.partition_clock),
+              time.partition_clock);
+  leader_.proposer.request_entry();
+}
+
 void ClaimStore::update_lease_clock() {
-  const bool can_renew =
-      is_requested_ && state_ == State::kReady && find_unaccepted_loss() == Timestamp() && check_storage();
+  if (has_call_ && std::exchange(summary_.awaits_first_call, false)) log_summary();
+  const bool can_renew = is_requested_ && !summary_.awaits_first_call && can_store_events();
   const bool must_stop = !can_renew && summary_.open_from;
   if (is_full_load_ || summary_.is_lease_clock_stopped == must_stop) return;
   summary_.set_lease_clock_stopped(must_stop, lease_clock_.advance_clock());
@@ -276,25 +316,28 @@ void ClaimStore::run_maintenance() {
   if (oldest == nullptr) return;
   get_shard().ids->get_published_ids(shard_).keep_filters();  // So that a finish needs no merger.
   if (!may_have_expired(table_.get_min_retention_start(), /*lead=*/get_min_retention() / 2)) return;
-  refresh_cutoff([this](std::optional<Duration> retention) {
-    if (retention) extend_endangered_leases(*retention, summary_.expired_through);
-  });
+  needs_extensions_ = true;
+  refresh_cutoff([](std::optional<Duration> /*retention*/) {});
 }
 
-void ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) {
-  if (!is_full_load_ && (state_ != State::kReady || !can_allocate_stamp())) return;
-  const ClaimTime time = read_clocks();
-  for (ClaimRecord& record : table_.list_endangered_leases(retention, cutoff, time, summary_.is_lease_clock_stopped)) {
-    if (is_full_load_) {
-      const Timestamp stored_at = table_.get_entries().at(record.id).stored_at;
-      record.extended_at = time.partition_clock;
-      table_.set_entry(std::move(record), stored_at);
-      continue;
+bool ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) {
+  std::vector<ClaimRecord> records;
+  do {
+    const ClaimTime time = read_clocks();
+    records = table_.list_endangered_leases(retention, cutoff, time, summary_.is_lease_clock_stopped);
+    for (ClaimRecord& record : records) {
+      if (is_full_load_) {
+        const Timestamp stored_at = table_.get_entries().at(record.id).stored_at;
+        record.extended_at = std::max(time.partition_clock, cutoff);
+        table_.set_entry(std::move(record), stored_at);
+        continue;
+      }
+      const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
+      store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
     }
-    const Timestamp stamp = record.extended_at = writer_.allocate_stamp();
-    store_event({ClaimEventType::kCheckpoint, std::move(record)}, writer_.generate_id(stamp), stamp);
-    leader_.proposer.request_entry();
-  }
+  } while (is_full_load_ && records.size() == ClaimTable::kMaxBatchCount);
+  if (!is_full_load_ && !records.empty()) leader_.proposer.request_entry();
+  return records.size() < ClaimTable::kMaxBatchCount;
 }
 
 size_t ClaimStore::get_memory_bytes() const {
@@ -311,23 +354,67 @@ bool ClaimStore::may_have_expired(Timestamp timestamp, Duration lead) const {
 void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> callback) {
   const auto on_status = [this, callback = std::move(callback)](const std::optional<StoryStatus>& status) {
     if (!is_open()) return;
-    const bool can_extend_leases = is_full_load_ ? state_ != State::kMigrating : state_ == State::kReady;
-    if (!status || status->is_deleted || !can_extend_leases) return callback(std::nullopt);
+    if (!status || status->is_deleted) return callback(std::nullopt);
     status_ = *status;
-    const Duration retention = status->retention.value_or(Duration::max());
-    if (status->expired_through == Timestamp()) leader_.proposer.initialize_min_retention(shard_, retention);
-    if (status->expired_through > summary_.expired_through) {
-      if (status->expired_through > table_.get_min_retention_start()) {
-        if (state_ == State::kReady && !can_allocate_stamp()) return callback(std::nullopt);
-        extend_endangered_leases(retention, status->expired_through);
-      }
-      summary_.expired_through = status->expired_through;
-      log_summary();
-      table_.remove_ended_claims(summary_.expired_through);
-    }
-    callback(retention);
+    if (status->expired_through == Timestamp())
+      leader_.proposer.initialize_min_retention(shard_, status->retention.value_or(Duration::max()));
+    cutoff_waiters_.push_back(callback);
+    if (!extension_timer_->is_pending()) apply_status();
   };
   leader_.partition.keeper.claims.expiry_checker.fetch_status(get_record().story.id, scope_.bind(on_status));
+}
+
+void ClaimStore::apply_status() {
+  if (!is_open()) return;
+  const auto run_waiters = [this](std::optional<Duration> retention) {
+    for (const auto& waiter : std::exchange(cutoff_waiters_, {})) waiter(retention);
+  };
+  if (is_full_load_ ? state_ == State::kMigrating : state_ != State::kReady) return run_waiters(std::nullopt);
+  const Duration retention = status_.retention.value_or(Duration::max());
+  const Timestamp cutoff = std::max(status_.expired_through, summary_.expired_through);
+  if (needs_extensions_ || cutoff > table_.get_min_retention_start()) {
+    // A cutoff is ahead of this leader only if its clock is behind.
+    if (cutoff > leader_.partition.log.advance_clock() || (state_ == State::kReady && !can_allocate_stamp()))
+      return run_waiters(std::nullopt);
+    if (!extend_endangered_leases(retention, cutoff))
+      return extension_timer_->start(kExtensionBatchInterval, [this] { apply_status(); });
+    needs_extensions_ = false;
+  }
+  if (cutoff > summary_.expired_through) {
+    summary_.expired_through = cutoff;
+    log_summary();
+  }
+  table_.remove_ended_claims(cutoff);
+  run_waiters(retention);
+}
+
+std::optional<size_t> ClaimStore::get_eviction_limit() const {
+  return leader_.proposer.get_version() >= kClaimEvictionVersion ? std::optional(get_max_table_bytes()) : std::nullopt;
+}
+
+bool ClaimStore::try_make_room() {
+  const std::optional<size_t> max_bytes = get_eviction_limit();
+  if (max_bytes &&
+      table_.evict_released_claims(*max_bytes, summary_.has_unleased_claims, leader_.partition.log.advance_clock()) &&
+      !std::exchange(summary_.has_evicted_claims, true))
+    log_summary();
+  return table_.get_memory_bytes() < get_max_table_bytes();
+}
+
+void ClaimStore::record_finish_fence(const ClaimRecord& record, Timestamp bound) {
+  const Timestamp now = leader_.partition.log.advance_clock();
+  const Duration age = bound - record.updated_at;
+  // While new claims wait for the earlier fences, one that the retention covers must not prolong that.
+  if (bound <= now || (may_have_ended_fence() && age <= status_.retention.value_or(Duration::max()))) return;
+  if (bound <= summary_.finish_fence_end && age <= summary_.finish_fence_age) return;
+  summary_.finish_fence_age = now < summary_.finish_fence_end ? std::max(age, summary_.finish_fence_age) : age;
+  summary_.finish_fence_end = std::max(summary_.finish_fence_end, bound + kFinishFenceSlack);
+  log_summary();
+}
+
+bool ClaimStore::may_have_ended_fence() const {
+  const Timestamp now = leader_.partition.log.advance_clock();
+  return now < summary_.finish_fence_end && summary_.expired_through > now - summary_.finish_fence_age;
 }
 
 ClaimTime ClaimStore::read_clocks() {

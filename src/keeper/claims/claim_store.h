@@ -11,17 +11,21 @@
 
 namespace storylog::keeper {
 
+// The first version whose leaders and clients know ClaimSummary::has_evicted_claims.
+constexpr ClusterVersion kClaimEvictionVersion = 7;
+
 // The claims of one story at the leader of its id owner: loads their table, and keeps it equal to the proposed events.
 // Every method requires is_open().
 //
 // Invariants:
-// - If ShardRecord::claims is present, a replay from its `open_from` yields the table. It falls in the entry of the
-//   event that needs it.
+// - If ShardRecord::claims is present, a replay from its `open_from` yields the table, apart from evicted claims.
+//   It falls in the entry of the event that needs it.
 // - A cutoff is proposed before any claim is treated as ended.
-// - A claim does not end while its lease runs or is paused, unless the retention is too short for the lease. Only a
-//   store with a table acts on a cutoff, after it has extended those claims. The mergers keep the events from
-//   `open_from` on, or from ShardRecord::paused_leases_from.
-// - The story's lease clock is stopped while a renewal could not be stored.
+// - A claim with an entry does not end while its lease runs or is paused, or before its fence, whatever the retention
+//   is. Only a store with a table acts on a cutoff, after it has extended those claims. The mergers keep the events
+//   from `open_from` on, or from ShardRecord::paused_leases_from.
+// - No lease elapses while its renewal waits or is refused: if can_store_events is false, the story's lease clock is
+//   stopped, and otherwise handle_delayed_renewal starts that lease again.
 class ClaimStore {
  public:
   // `on_change` runs when require_table may have another result. It does not destroy the store.
@@ -37,13 +41,18 @@ class ClaimStore {
   void start_needed_load(bool is_change);
   // Starts a full load although a loss may forbid changes, because it lets ShardRecord::paused_leases_from rise.
   void start_read_only_load();
+  // Starts a load for a merger that the table holds back. The leases then run, unless they await the first call.
+  void request_table();
   bool is_requested() const { return is_requested_; }
-  // Starts a load if necessary. Unless the table is usable, returns why not: kDataLoss if that needs an operator.
+  // Required for each call and listing. Starts a load if necessary. Unless the table is usable, returns why not:
+  // kDataLoss if that needs an operator.
   Result<void> require_table(bool is_change);
   // Returns a number that changes whenever the table is discarded, with its pending takes.
   uint64_t get_table_version() const { return table_version_; }
   // Required after each request that may have reset ShardRecord::claims, or changed which losses are accepted.
   void handle_loss_change();
+  // Required when `renewal` is refused for a cause that is not its caller's, and about every 100 ms while it waits.
+  void handle_delayed_renewal(const ChangeClaimRequest& renewal);
   // Raises `open_from`, removes ended claims and updates the lease clock. Call it about once a second.
   void run_maintenance();
   bool is_loading() const { return state_ == State::kLoading || state_ == State::kMigrating; }
@@ -61,6 +70,7 @@ class ClaimStore {
   ClaimTable& get_table() { return table_; }
   const ClaimSummary& get_summary() const { return summary_; }
   ClaimTime read_clocks();
+  Duration get_commit_delay() const { return lease_clock_.get_commit_delay(); }
   // See ChangeClaimReply::lost_through. An expired loss still concerns a claim whose last call, at `updated_at`, is
   // older.
   Timestamp get_lost_through(Timestamp updated_at) const;
@@ -70,6 +80,13 @@ class ClaimStore {
   void cache_record(const ClaimRecord& record);
   // Returns why no event can be stored now: kQuotaExceeded, or kOverloaded for a transient cause.
   Result<void> check_storage() const;
+
+  // Evicts released claims if there are many. Returns whether the table may then get another entry.
+  bool try_make_room();
+  // Required before the writers of the finished claim `record` may use `bound`.
+  void record_finish_fence(const ClaimRecord& record, Timestamp bound);
+  // Returns whether a retention may have ended a finished claim whose writers have a stamp bound that lies ahead.
+  bool may_have_ended_fence() const;
 
   ClaimEventWriter& get_writer() { return writer_; }
   // Allocates a stamp. See ClaimEventWriter.
@@ -108,11 +125,18 @@ class ClaimStore {
   void continue_migration();
   // Runs `step` after a delay, unless no call has needed the table lately.
   void retry_step(const Error& error, void (ClaimStore::*step)());
+  // Returns nothing if released claims may not be evicted, since a leader of release 0.5.0 would repeat a generation.
+  std::optional<size_t> get_eviction_limit() const;
+  size_t get_max_table_bytes() const { return leader_.partition.keeper.options.claim_table_bytes / 2; }
+  bool can_store_events() const;
   void update_lease_clock();
-  // Stores a checkpoint that extends each claim which `retention` would end during its lease. It ignores quotas and
-  // back pressure, which are what pauses a lease, and stores at most two events for a claim in each retention period.
-  // The table of a full load changes only in memory, because the next full load extends the same claims.
-  void extend_endangered_leases(Duration retention, Timestamp cutoff);
+  // Applies `status_`, in several tasks if many claims need an extension, and then runs `cutoff_waiters_`.
+  void apply_status();
+  // Stores a checkpoint that extends each claim which `retention` would end during its lease or fence. It ignores
+  // quotas and back pressure, which are what pauses a lease, and stores at most two events for a claim in each
+  // retention period. Returns false if it must be called again in a later task. The table of a full load changes only
+  // in memory, because the next full load extends the same claims.
+  bool extend_endangered_leases(Duration retention, Timestamp cutoff);
   // Requires that `partition_clock` was read after the lease clock was advanced.
   ClaimTime make_claim_time(Timestamp partition_clock) const;
   void log_summary();
@@ -129,8 +153,11 @@ class ClaimStore {
   bool may_migrate_ = false;           // can_start_migration held at the start of the full load.
   bool has_unaccepted_range_ = false;  // With kReadOnly, the load has read across one.
   bool finds_all_events_ = false;      // are_surviving_events_published held at the start of the full load.
-  bool is_requested_ = false;          // require_table has been called.
-  StoryStatus status_;                 // The last one that refresh_cutoff has applied.
+  bool needs_extensions_ = false;      // The next apply_status looks for them even if its cutoff ends no claim.
+  bool has_call_ = false;              // require_table has been called.
+  bool is_requested_ = false;          // That or request_table has been called.
+  StoryStatus status_;                 // The last one that refresh_cutoff has received.
+  std::vector<std::function<void(std::optional<Duration>)>> cutoff_waiters_;  // Until `status_` is applied.
   MonotonicTime load_end_time_;
   MonotonicTime required_time_;     // Of the last start_needed_load call.
   std::string delay_cause_;         // The last failure of the load or migration.
@@ -141,6 +168,7 @@ class ClaimStore {
   std::unique_ptr<ClaimLoader> loader_;        // With kLoading.
   std::unique_ptr<ClaimMigration> migration_;  // With kMigrating.
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> extension_timer_;
   CallbackScope load_scope_;
   CallbackScope scope_;
 };

@@ -20,10 +20,11 @@ ReplayOptions make_replay_options(const ClaimCondition& condition) {
 }  // namespace
 
 ConditionCheck::ConditionCheck(Session& session, const std::string& story_path, ClaimCondition condition,
-                               Callback<Outcome> callback)
+                               Callback<Outcome> callback, std::optional<StoryLayout> layout)
     : condition_(std::move(condition)),
       callback_(std::move(callback)),
       reader_(session, std::vector{story_path}, make_replay_options(condition_)) {
+  if (layout) reader_.set_layout(std::move(*layout));
   read_next_batch();
 }
 

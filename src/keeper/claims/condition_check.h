@@ -26,8 +26,10 @@ class ConditionCheck {
     Duration close_delay{};       // From the end of the range until it is expected to be final.
   };
 
-  // Waits a short time for the range of a stored take to close. Without one, reads up to now.
-  ConditionCheck(Session& session, const std::string& story_path, ClaimCondition condition, Callback<Outcome> callback);
+  // Waits a short time for the range of a stored take to close. Without one, reads up to now. With `layout`, it
+  // needs no coordinator.
+  ConditionCheck(Session& session, const std::string& story_path, ClaimCondition condition, Callback<Outcome> callback,
+                 std::optional<StoryLayout> layout = std::nullopt);
 
  private:
   void read_next_batch();

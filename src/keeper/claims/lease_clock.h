@@ -11,17 +11,22 @@ class LeaseClock {
  public:
   LeaseClock(PartitionContext& partition, Proposer& proposer) : partition_(partition), proposer_(proposer) {}
 
-  // The time since the previous call counts unless it is long or the log does not commit. It is added once a
-  // coordinator has answered a later request, and dropped if the coordinators were silent in between.
+  // Adds elapsed time once a coordinator has answered a later request, and once the commit delay has passed. Drops it
+  // if the coordinators or the log were silent for a second in between.
   Duration advance_clock();
   // Returns the time before the last advance_clock call that may still be added.
   Duration get_unconfirmed_time() const { return unconfirmed_time_; }
+  // Returns the highest commit lag of about the last second, or zero if that is normal. The clock trails by that much,
+  // so an owner whose renewal or reply was delayed by the log has the same time to renew afterwards.
+  Duration get_commit_delay() const;
 
  private:
   PartitionContext& partition_;
   Proposer& proposer_;
   Duration unconfirmed_time_{};
   MonotonicTime step_time_ = partition_.keeper.node.runtime.get_monotonic_time();
+  Duration peak_lag_{};
+  MonotonicTime peak_time_;
 };
 
 }  // namespace storylog::keeper

@@ -19,7 +19,7 @@ bool has_live_merger(const std::vector<NodeStatus>& mergers) {
 }  // namespace
 
 MergerCaller::Ranking MergerCaller::get_ranking(IdSlice slice) {
-  if (get_time() >= next_refresh_time_) refresh_mergers({});
+  refresh_outdated_mergers();
   Ranking& ranking = rankings_[slice];
   if (!ranking) ranking = std::make_shared<std::vector<NodeEndpoint>>(rank_id_holders(slice, mergers_));
   return ranking;
@@ -63,8 +63,8 @@ void MergerCaller::refresh_mergers(Callback<void> callback) {
     const auto on_reply = [this, on_done](Result<ListMergersReply> reply) {
       // This keeper may reach mergers that the coordinator does not, so they stay live until its own probes fail.
       const bool is_ignored = reply && !has_live_merger(reply->mergers) && has_live_merger(mergers_) && !needs_relay_;
-      next_refresh_time_ = get_time() + (is_ignored ? kProbeInterval : kRefreshInterval);
       if (reply && !is_ignored) mergers_ = std::move(reply->mergers);
+      next_refresh_time_ = get_time() + (is_ignored || !has_live_merger(mergers_) ? kProbeInterval : kRefreshInterval);
       rankings_.clear();
       on_done({});
     };

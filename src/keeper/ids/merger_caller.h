@@ -25,6 +25,9 @@ class MergerCaller {
   Ranking get_ranking(IdSlice slice);
   // Asks a coordinator for the mergers. `callback` may be empty.
   void refresh_mergers(Callback<void> callback);
+  void refresh_outdated_mergers() {
+    if (get_time() >= next_refresh_time_) refresh_mergers({});
+  }
   // Makes call_merger avoid the merger for a while.
   void mark_failed(const std::string& merger_name);
   // Returns whether the live mergers do not answer this keeper, so that a coordinator must relay its lookups.

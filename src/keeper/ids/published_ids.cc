@@ -247,6 +247,7 @@ class ShardPublishedIds final : public PublishedIds {
 };
 
 void SharedIdState::run_tick() {
+  mergers.refresh_outdated_mergers();  // A keeper may need them first while no coordinator answers.
   std::erase_if(active_shards, [](const auto& entry) { return entry.second->run_tick(); });
 }
 

@@ -17,7 +17,7 @@ constexpr int kUntrimmedIntervalFactor = 6;  // Of keeper.snapshot_interval, whi
 size_t estimate_section_bytes(const ShardRecord& record) {
   constexpr size_t kFixedBytes = 180;
   constexpr size_t kBytesPerRelative = 54;
-  constexpr size_t kClaimSummaryBytes = 48;
+  constexpr size_t kClaimSummaryBytes = 72;
   const bool has_claims = record.claims ? record.claims != ClaimSummary() : record.paused_leases_from != Timestamp();
   return kFixedBytes + record.story.path.size() + (has_claims ? kClaimSummaryBytes : 0) +
          kBytesPerRelative * (record.predecessors.size() + record.successors.size());
@@ -47,7 +47,7 @@ void Proposer::update_shard(ShardRecord record) {
   record.changed_at = log_.advance_clock();
   const auto [stored, is_new] = shards_.try_emplace(record.shard.id);
   if (record.claims && record.claims->open_from && record.is_open() != stored->second.is_open())
-    record.claims->set_lease_clock_stopped(!record.is_open(), lease_clock_);
+    record.claims->set_lease_clock_stopped(!record.is_open() || record.claims->awaits_first_call, lease_clock_);
   add_shard_section(record);
   stored->second.check_transition(record);
   STORYLOG_CHECK(record.trimmed_through >= stored->second.trimmed_through, "shard={}", record.shard.id);

@@ -101,10 +101,14 @@ class LeaseChecker {
     if (first.owner != status.owner || first.timestamp != status.timestamp)
       return report_violation("one winner: another call has won the generation of", call);
     const bool may_lack_payload = (history_.may_lose_data || !status.complete) && !status.payload;
+    // A failover can lose the reply to a win. If that generation ends meanwhile, the retry wins a later one.
+    const auto may_have_won_again = [&](const LeaseCall& other) {
+      return other.leader_count > 1 && other.status->generation > status.generation;
+    };
     const auto may_be_winner = [&](const LeaseCall& other) {
       return may_have_succeeded(other, ClaimAction::kTake) && other.owner == status.owner &&
              (may_lack_payload || other.payload == status.payload) &&
-             (!other.status || other.status->generation == status.generation) &&
+             (!other.status || other.status->generation == status.generation || may_have_won_again(other)) &&
              (call.action != ClaimAction::kTake || !call.won || &other == &call);
     };
     if (find_call(may_be_winner) == nullptr) return report_violation("one winner: no winning call explains", call);
@@ -180,7 +184,9 @@ class LeaseChecker {
       if (call->action == ClaimAction::kRenew) {
         max_renewal_count += attempt_count;
       } else {
-        ++(call->unchanged_since ? max_renewal_count : max_change_count);  // A renewal confirms a pending take.
+        // A take can win at each leader. A renewal confirms a pending take.
+        (call->unchanged_since ? max_renewal_count : max_change_count) +=
+            call->action == ClaimAction::kTake ? std::max<int64_t>(static_cast<int64_t>(call->leader_count), 1) : 1;
       }
       // A repeated release or finish stores nothing.
       if (call->won && (call->action == ClaimAction::kTake || call->action == ClaimAction::kRenew)) ++min_count;

@@ -65,7 +65,7 @@ class ClaimTableTest : public testing::Test {
     const ClaimDecision decision = decide_claim_change(request, find_record(request.claim_id), table_, time_);
     error_code_ = decision.error ? std::optional(decision.error->code) : std::nullopt;
     if (!decision.stores_event) return decision.verdict;
-    for (const ClaimRecord& revoked : decision.revoked)
+    for (const ClaimRecord& revoked : decision.admission.revoked)
       store_event({ClaimEventType::kCheckpoint, revoked}, generate_id());
     const ClaimRecord* current = find_record(request.claim_id);
     if (request.action == kTake) {
@@ -240,6 +240,15 @@ TEST_F(ClaimTableTest, FullPoolRevokesOnlyTheLongestExpiredMember) {
   EXPECT_EQ(take_in_pool("b"), kPoolFull);
   ASSERT_EQ(run_call({.action = kRelease, .claim_id = "c"}), kApplied);
   EXPECT_EQ(take_in_pool("b"), kApplied);
+}
+
+TEST_F(ClaimTableTest, PoolAndListingExamineNoHeldClaim) {
+  constexpr int kLimit = 200;
+  for (int index = 0; index < kLimit; ++index) ASSERT_EQ(take_in_pool(std::to_string(index), 1h, kLimit), kApplied);
+  const uint64_t scanned_count = table_.get_scanned_count();
+  EXPECT_EQ(take_in_pool("next", 1h, kLimit), kPoolFull);
+  EXPECT_THAT(list_ids({.states = {kFree, kExpired}}), IsEmpty());
+  EXPECT_EQ(table_.get_scanned_count(), scanned_count);
 }
 
 TEST_F(ClaimTableTest, TakeoverKeepsTheSlotOfItsClaim) {

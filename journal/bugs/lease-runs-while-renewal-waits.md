@@ -1,0 +1,24 @@
+# A lease runs while its renewal waits
+
+**Found by** two testers of 0.5.0.
+
+**Symptoms.** A finish waited for a merger, the keep-alive's renewals queued behind it, and a rival won. Leases of 600 ms were taken over while both followers were paused for 3 s.
+
+**Causes.** All calls of a claim shared one queue. The lease clock stopped only for a list of known causes, and it counted the first second of a stalled log.
+
+**Fix.** [docs/internals/claims.md](../../docs/internals/claims.md#leases) has the rules.
+
+- A renewal passes every call but a pending take, which exists only after the lease has expired. A call therefore no longer caches an event that it has read until its id lookup confirms it.
+- Whenever a renewal waits or is refused while the story's clock runs, a checkpoint restarts that lease. This names no cause, and survives a failover.
+- The partition's clock trails the recent commit lag, and drops the unconfirmed time of a stall.
+- A renewal of a keep-alive applies whatever its deadline is, so a step of the cluster time or a slow link does not end it, even in a client of 0.5.0.
+
+| Rejected option | Reason |
+|---|---|
+| Stop the story's clock for any waiting renewal | One renewal that waits for etcd would keep all dead owners' leases |
+| Count at most 100 ms for each commit | With slow disks, leases would last several times as long |
+| Add the time of a stall once the log commits | The lease would expire just before its owner gets the reply and renews again |
+
+**Cost.** After a commit lag above 80 ms, an expiry is up to 1 s late. A stall still costs a lease up to those 80 ms. The waiting renewal of an owner that has died keeps its lease until the call's timeout.
+
+**Tests.** `ClaimRenewalTest`, and `ClaimKeepAliveTest` with random faults of the servers.

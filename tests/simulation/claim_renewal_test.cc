@@ -1,0 +1,224 @@
+// A lease does not elapse while its renewals wait or are refused, and no change of the retention ends it.
+#include "runtime/periodic_timer.h"
+#include "simulation/claim_leader_fixture.h"
+
+namespace storylog::simulation {
+namespace {
+
+using enum ClaimAction;
+using enum ClaimVerdict;
+
+struct ClaimRenewalTest : ClaimLeaderFixture {
+  using ClaimLeaderFixture::ClaimLeaderFixture;
+
+  ClaimState get_state() { return list_claims({.claim_ids = {"job"}}).claims.at(0).state; }
+
+  void expect_no_takeover(Duration duration) {
+    for (const Timestamp end = simulator.get_time() + duration; simulator.get_time() < end; simulator.run_for(200ms))
+      ASSERT_NE(run_call({.owner = "second"}, 100ms).verdict, kApplied);
+  }
+
+  void wait_for_takeover(Duration timeout) {
+    const Timestamp end = simulator.get_time() + timeout;
+    for (; run_call({.owner = "second"}).verdict != kApplied; simulator.run_for(100ms))
+      ASSERT_LT(simulator.get_time(), end);
+  }
+
+  void start_call(const ChangeClaimRequest& request, Duration timeout) {
+    start_attempt(complete_request(request, timeout), [](const Result<ChangeClaimReply>&) {});
+  }
+};
+
+TEST_F(ClaimRenewalTest, ShorterRetentionEndsNoLease) {
+  create_story();
+  for (int index = 0; index < 300; ++index)  // More than one batch of extensions.
+    ASSERT_THAT(run_call({.claim_id = std::to_string(index), .lease = 1min}), HasVerdict(kApplied));
+  ASSERT_THAT(run_call({.lease = 20s}), HasVerdict(kApplied));
+  simulator.run_for(3s);
+  call_coordinator(SetRetentionRequest{kPath, 2s});
+  expect_no_takeover(5s);
+  kill_leader();
+  expect_no_takeover(5s);
+  EXPECT_EQ(list_claims({.states = {ClaimState::kHeld}}).claims.size(), 301);
+  ASSERT_THAT(run_call({.action = kRenew}), HasVerdict(kApplied));
+  expect_no_takeover(19s);
+  wait_for_takeover(3s);
+}
+
+TEST_F(ClaimRenewalTest, ShorterRetentionLiftsNoFence) {
+  create_story();
+  for (const ClaimAction action : {kRelease, kFinish}) {
+    call_coordinator(SetRetentionRequest{kPath, 1h});
+    const std::string claim_id = action == kRelease ? "released" : "finished";
+    const uint64_t generation = run_call({.claim_id = claim_id, .lease = 1min}).claim.value().record.generation;
+    const Timestamp bound =
+        run_call({.action = kRenew, .claim_id = claim_id, .generation = generation, .requests_bound = true})
+            .stamp_bound;
+    ASSERT_THAT(run_call({.action = action, .claim_id = claim_id, .generation = generation}), HasVerdict(kApplied));
+    call_coordinator(SetRetentionRequest{kPath, 2s});
+    simulator.run_for(5s);
+    kill_leader();
+    ChangeClaimReply take;
+    for (; (take = run_call({.claim_id = claim_id, .owner = "second"})).verdict != kApplied; simulator.run_for(1s))
+      ASSERT_LT(simulator.get_time(), bound + 10s);
+    EXPECT_GE(take.claim.value().record.taken_at, bound) << claim_id;
+  }
+}
+
+TEST_F(ClaimRenewalTest, RenewalPassesAFinishThatWaits) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 3s}), HasVerdict(kApplied));
+  start_call({.min_timestamp = simulator.get_time() + 1h, .action = kFinish}, 10s);
+  start_call({.owner = "second"}, 30s);
+  for (int count = 0; count < 12; ++count, simulator.run_for(1s))
+    ASSERT_THAT(run_call({.action = kRenew}, 100ms), HasVerdict(kApplied));
+  wait_for_takeover(3s);
+}
+
+TEST_F(ClaimRenewalTest, WaitingRenewalKeepsOnlyItsOwnLease) {
+  create_story({.retention = 1min});
+  for (const char* claim_id : {"job", "dead"})
+    ASSERT_THAT(run_call({.claim_id = claim_id, .lease = 2s}), HasVerdict(kApplied));
+  start_call({.min_timestamp = simulator.get_time() + 1h, .action = kRenew}, 1min);
+  simulator.run_for(10s);
+  EXPECT_EQ(get_state(), ClaimState::kHeld);
+  EXPECT_THAT(run_call({.claim_id = "dead", .owner = "second"}), HasVerdict(kApplied));
+  kill_leader();
+  EXPECT_EQ(get_state(), ClaimState::kHeld);
+  wait_for_takeover(3s);
+}
+
+TEST_F(ClaimRenewalTest, KeepAliveRenewsWithAnyDeadline) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 1min}), HasVerdict(kApplied));
+  for (const Duration offset : {-1h, 1h}) {
+    const Timestamp deadline = simulator.get_time() + offset;
+    EXPECT_THAT(*send_attempt(complete_request({.deadline = deadline, .action = kRenew, .keeps_alive = true})),
+                HasVerdict(kApplied));
+    const ChangeClaimReply finish = *send_attempt(complete_request({.deadline = deadline, .action = kFinish}));
+    EXPECT_THAT(finish, HasClaimError(ErrorCode::kUnavailable));
+    EXPECT_GT(finish.time, simulator.get_time() - 1s);
+  }
+}
+
+TEST_F(ClaimRenewalTest, ShortLeaseOutlastsAStallOfTheLog) {
+  create_story();
+  simulator.get_metadata().get_faults().is_stalled = true;  // The leader then keeps its epoch.
+  for (const Duration stall : {700ms, 3000ms}) {
+    const std::string claim_id = fmt::format("job-{}", stall);
+    ASSERT_THAT(run_call({.claim_id = claim_id, .lease = 400ms}), HasVerdict(kApplied));
+    for (const NodeEndpoint& follower : std::span(get_route().keepers).subspan(1))
+      simulator.get_network().cut_link(get_route().keepers.front().name, follower.name);
+    simulator.run_for(600ms);
+    start_call({.claim_id = claim_id, .owner = "second"}, 10s);
+    simulator.run_for(stall - 600ms);
+    simulator.get_network().heal_all();
+    EXPECT_THAT(run_call({.action = kRenew, .claim_id = claim_id}), HasVerdict(kApplied)) << claim_id;
+    simulator.run_for(3s);
+    EXPECT_THAT(run_call({.claim_id = claim_id, .owner = "second"}), HasVerdict(kApplied)) << claim_id;
+  }
+}
+
+struct SmallClaimLimitsTest : ClaimRenewalTest {
+  static constexpr int kNonceCount = 300;
+
+  SmallClaimLimitsTest()
+      : ClaimRenewalTest([] {
+          Scenario small = make_scenario();
+          small.node_options.keeper.claim_nonce_count = kNonceCount;
+          small.node_options.keeper.append_queue_bytes = 256 * kKiB;
+          return small;
+        }()) {
+    create_story();
+    for (int index = 0; other_layout.shards.empty() || other_layout.shards[0].partition != get_shard().partition;
+         ++index) {
+      const std::string path = fmt::format("other/{}", index);
+      call_coordinator(CreateStoryRequest{path});
+      other_layout = call_coordinator(DescribeStoryRequest{path}).layout;
+    }
+  }
+
+  void expect_other_chronicle_to_win() {
+    std::swap(layout, other_layout);
+    EXPECT_THAT(run_call({.lease = 1min}, 100ms), HasVerdict(kApplied));
+    std::swap(layout, other_layout);
+  }
+
+  StoryLayout other_layout;  // In the same partition.
+};
+
+TEST_F(SmallClaimLimitsTest, AnsweredCallsBlockNoOtherChronicleAndNoRenewal) {
+  ASSERT_THAT(run_call({.lease = 2s}), HasVerdict(kApplied));
+  const ChangeClaimRequest lost_take = complete_request({.owner = "second"}, 5min);
+  ASSERT_THAT(*send_attempt(lost_take), HasVerdict(kTaken));
+  for (int count = 0; !send_attempt(complete_request({.owner = "second"}, 5min))->rejection; ++count) {
+    ASSERT_LT(count, kNonceCount);
+    ASSERT_THAT(run_call({.action = kRenew}, 5min), HasVerdict(kApplied));
+  }
+  expect_other_chronicle_to_win();
+  // A renewal that names a lease is refused, so the lease must not elapse.
+  for (int count = 0; count < 25; ++count, simulator.run_for(200ms))
+    ASSERT_TRUE(send_attempt(complete_request({.action = kRenew, .lease = 2s}))->rejection);
+  EXPECT_EQ(get_state(), ClaimState::kHeld);
+  simulator.run_for(3s);
+  EXPECT_THAT(*send_attempt(lost_take), HasClaimError(ErrorCode::kOutcomeUnknown));
+  EXPECT_EQ(get_state(), ClaimState::kExpired);
+  simulator.run_for(5min);
+  wait_for_takeover(1s);
+}
+
+TEST_F(SmallClaimLimitsTest, WaitingCallsBlockNoOtherChronicleAndNoRenewal) {
+  ASSERT_THAT(run_call({.lease = 1min}), HasVerdict(kApplied));
+  for (int count = 0; count < 200; ++count)
+    start_call({.min_timestamp = simulator.get_time() + 1h, .claim_id = "waiting"}, 1min);
+  simulator.run_for(100ms);
+  EXPECT_TRUE(send_attempt(complete_request({.claim_id = "new"}))->rejection);
+  EXPECT_THAT(run_call({.action = kRenew}, 100ms), HasVerdict(kApplied));
+  expect_other_chronicle_to_win();
+}
+
+TEST_F(ClaimRenewalTest, RevocationsOfOneTakeSpanSeveralEntries) {
+  constexpr int kMemberCount = 5000;
+  // Each byte of these names needs six in an event, so all revocations exceed the limit of an entry.
+  const auto make_name = [](int index) { return fmt::format("{:\x01<{}}", index, kMaxNameBytes); };
+  create_story();
+  int won_count = 0;
+  for (int index = 0; index < kMemberCount; ++index, simulator.run_for(200us)) {
+    start_attempt(complete_request({.claim_id = make_name(index),
+                                    .lease = 1s,
+                                    .run_id = make_name(index),
+                                    .pool = make_name(0),
+                                    .pool_limit = kMemberCount}),
+                  [&](const Result<ChangeClaimReply>& reply) { won_count += reply->verdict == kApplied ? 1 : 0; });
+  }
+  ASSERT_TRUE(simulator.run_until([&] { return won_count == kMemberCount; }));
+  simulator.run_for(3s);
+  ASSERT_THAT(run_call({.lease = 1min, .pool = make_name(0), .pool_limit = 2}), HasVerdict(kApplied));
+  EXPECT_THAT(run_call({.action = kRenew, .claim_id = make_name(0)}), HasClaimError(ErrorCode::kLeaseLost));
+  EXPECT_THAT(run_call({.action = kRenew, .claim_id = make_name(kMemberCount - 1)}), HasVerdict(kApplied));
+}
+
+TEST_F(ClaimRenewalTest, LargeListingsArePacedAndDelayNoCall) {
+  constexpr int kListingCount = 50;
+  create_story();
+  ListClaimsRequest request{.partition = get_shard().partition, .shard = get_shard().id};
+  for (int index = 0; index < 1000; ++index) {
+    request.claim_ids.push_back(std::to_string(index));
+    start_call({.claim_id = request.claim_ids.back(), .lease = 1h}, 10s);
+  }
+  simulator.run_for(2s);
+  int listed_count = 0;
+  for (int count = 0; count < kListingCount; ++count) {
+    session.get_rpc_client().call(get_route().keepers.front().address, request, 1min,
+                                  [&](const Result<ListClaimsReply>& reply) {
+                                    EXPECT_EQ(reply->claims.size(), 1000);
+                                    ++listed_count;
+                                  });
+  }
+  ASSERT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied));
+  EXPECT_LT(listed_count, kListingCount / 2);
+  EXPECT_TRUE(simulator.run_until([&] { return listed_count == kListingCount; }));
+}
+
+}  // namespace
+}  // namespace storylog::simulation
