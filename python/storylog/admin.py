@@ -128,7 +128,8 @@ class StoryProgress:
 class ClusterStatus:
     """The health of a cluster. `problems` is empty if it is healthy.
 
-    `tolerated_failure` is "zone", "machine" or "none": what could fail now, with its disks, while every promise holds.
+    `tolerated_failure` is "zone", "machine", "process" or "none": what could fail now, with its data,
+    while every promise holds.
     """
 
     is_ready: bool

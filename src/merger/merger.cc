@@ -30,15 +30,19 @@ struct Merger::Components {
   Components(const NodeContext& node, const MergerOptions& options, ObjectStore* store)
       : session(node.runtime, node.list_coordinators(), node.list_coordinators),
         tiers{{node, options, session}, store} {
-    tiers.archive.get_marker().set_disk_lookup([this](DiskId disk) {
-      return tiers.directory.is_live(tiers.self.disk) && tiers.directory.find_merger(disk) == nullptr;
+    tiers.archive.get_marker().set_disk_lookup([this](DiskId disk, const std::function<void(bool)>& callback) {
+      if (tiers.directory.find_merger(disk) != nullptr) return callback(false);
+      tiers.directory.confirm_membership([disk, callback](const Result<ConfirmedMembership>& membership) {
+        callback(membership && membership->is_disk_removed(disk));
+      });
     });
   }
 
   MergerStatus get_status() const {
     const LocalFileStore& local_files = tiers.local_files;
-    MergerStatus status{.is_drained = tiers.directory.is_draining(tiers.self.disk) && local_files.is_empty() &&
-                                      id_index.is_empty() && !archive_scrubber.has_untransferred_losses(),
+    const std::optional<Revision> drain_revision = tiers.directory.find_drain_revision();
+    MergerStatus status{.is_drained = drain_revision && local_files.is_empty() && id_index.is_empty() &&
+                                      !archive_scrubber.has_untransferred_losses(),
                         .file_count = local_files.get_files().size(),
                         .unpublished_bytes = scheduler.get_unpublished_bytes(),
                         .archive_error = archive_health.find_problem(),
@@ -47,7 +51,9 @@ struct Merger::Components {
                         .lost_archive_ranges = archive_scrubber.list_lost_ranges(),
                         .write_delay = local_files.get_write_delay(),
                         .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored(),
-                        .extra_health_timeout = archive_health.get_extra_timeout()};
+                        .extra_health_timeout = archive_health.get_extra_timeout(),
+                        .drain_revision = drain_revision.value_or(Revision()),
+                        .failure_domain = tiers.directory.get_failure_domain()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }

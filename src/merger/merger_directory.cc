@@ -9,13 +9,16 @@ namespace {
 
 constexpr Duration kRefreshInterval = 500ms;
 constexpr Duration kProbeTimeout = 1s;
+constexpr int kMaxMismatchCount = 4;
 
 void ignore_result(const Result<void>& /*result*/) {}
 
 }  // namespace
 
 MergerDirectory::MergerDirectory(const MergerContext& context)
-    : context_(context), refresh_timer_(context.runtime, kRefreshInterval, [this] { refresh_listing(ignore_result); }) {
+    : context_(context),
+      membership_(context, [this] { update_mergers(); }),
+      refresh_timer_(context.runtime, kRefreshInterval, [this] { refresh_listing(ignore_result); }) {
   refresh_listing(ignore_result);
 }
 
@@ -23,18 +26,32 @@ void MergerDirectory::refresh_listing(const Callback<void>& callback) {
   context_.session.list_mergers(2s, [this, callback](Result<ListMergersReply> reply) {
     if (!reply) return callback(reply.error());
     listing_ = std::move(*reply);
-    merger_indexes_.clear();
-    for (size_t index = 0; index < listing_.mergers.size(); ++index) {
-      merger_indexes_[listing_.mergers[index].node.disk] = index;
-    }
-    if (find_merger(context_.self.disk) != nullptr) is_leaving_ = is_draining(context_.self.disk);
+    update_mergers();
+    check_listing();
     callback({});
   });
 }
 
+// An outdated coordinator reports no new merger as live, and mergers that disagree on that can leave tasks unassigned.
+void MergerDirectory::check_listing() {
+  mismatch_count_ = membership_.matches_listing(listing_) ? 0 : mismatch_count_ + 1;
+  if (mismatch_count_ < kMaxMismatchCount) return;
+  mismatch_count_ = 0;
+  membership_.refresh_records([this](const Result<void>& refreshed) {
+    if (refreshed && !membership_.matches_listing(listing_)) context_.session.avoid_preferred_coordinator();
+  });
+}
+
+void MergerDirectory::update_mergers() {
+  mergers_ = membership_.list_mergers(listing_);
+  failure_domain_ = membership_.select_failure_domain(listing_);
+  merger_indexes_.clear();
+  for (size_t index = 0; index < mergers_.size(); ++index) merger_indexes_[mergers_[index].node.disk] = index;
+}
+
 const NodeStatus* MergerDirectory::find_merger(DiskId disk) const {
   const auto entry = merger_indexes_.find(disk);
-  return entry == merger_indexes_.end() ? nullptr : &listing_.mergers[entry->second];
+  return entry == merger_indexes_.end() ? nullptr : &mergers_[entry->second];
 }
 
 bool MergerDirectory::is_live(DiskId disk) const {
@@ -58,7 +75,7 @@ bool MergerDirectory::share_failure_domain(const std::vector<DiskId>& disks) con
 std::pair<std::optional<size_t>, size_t> MergerDirectory::get_own_rank() const {
   std::optional<size_t> own_rank;
   size_t live_count = 0;
-  for (const NodeStatus& merger : listing_.mergers) {
+  for (const NodeStatus& merger : mergers_) {
     if (!merger.is_live) continue;
     if (merger.node.disk == context_.self.disk) own_rank = live_count;
     ++live_count;
@@ -80,14 +97,14 @@ std::optional<std::pair<StoryId, StoryId>> MergerDirectory::find_own_story_range
 }
 
 bool MergerDirectory::is_first_in_rank(StoryId story) const {
-  const std::vector<NodeEndpoint> first = rank_mergers(story, listing_.mergers, 1);
+  const std::vector<NodeEndpoint> first = rank_mergers(story, mergers_, 1);
   return !first.empty() && first.front().name == context_.self.name;
 }
 
 std::vector<const NodeRecord*> MergerDirectory::list_available_mergers(MergerOperation operation) const {
   const MonotonicTime now = context_.get_monotonic_time();
   std::vector<const NodeRecord*> mergers;
-  for (const NodeStatus& merger : listing_.mergers) {
+  for (const NodeStatus& merger : mergers_) {
     const auto suspension = suspended_until_.find({merger.node.disk, operation});
     const bool is_suspended =
         (suspension != suspended_until_.end() && now < suspension->second) || is_unreachable(merger.node.name);
@@ -115,8 +132,8 @@ void MergerDirectory::start_probing(const std::string& name) {
 
 void MergerDirectory::send_probe(const std::string& name) {
   const auto merger = std::ranges::find_if(
-      listing_.mergers, [&](const NodeStatus& status) { return status.is_live && status.node.name == name; });
-  if (merger == listing_.mergers.end()) return stop_probing(name);
+      mergers_, [&](const NodeStatus& status) { return status.is_live && status.node.name == name; });
+  if (merger == mergers_.end()) return stop_probing(name);
   const auto on_reply = [this, name](const Result<MergerStatus>& status) {
     if (status) return stop_probing(name);
     unreachable_mergers_.insert(name);

@@ -4,18 +4,34 @@
 #include <set>
 
 namespace storylog {
+namespace {
 
-size_t count_zones(const NodeRecordList& nodes, NodeRole role) {
+// An empty element stands for the nodes without a zone.
+std::set<std::string_view> list_zones(const NodeRecordList& nodes, NodeRole role) {
   std::set<std::string_view> zones;
   for (const NodeRecord* node : nodes) {
     if (node->role == role) zones.insert(node->zone);
   }
+  return zones;
+}
+
+size_t count_named_zones(const NodeRecordList& nodes, NodeRole role) {
+  const std::set<std::string_view> zones = list_zones(nodes, role);
+  return zones.size() - zones.count("");
+}
+
+}  // namespace
+
+size_t count_zones(const NodeRecordList& nodes, NodeRole role) {
+  const std::set<std::string_view> zones = list_zones(nodes, role);
   return zones.contains("") ? 0 : zones.size();
 }
 
-FailureDomain select_failure_domain(const NodeRecordList& nodes, NodeRole role) {
-  const bool has_zones = count_zones(nodes, NodeRole::kKeeper) >= kMinZoneCount &&
-                         (role != NodeRole::kMerger || count_zones(nodes, role) >= 2);
+FailureDomain select_failure_domain(const NodeRecordList& nodes, NodeRole role, FailureDomain established_domain) {
+  const bool is_established = established_domain == FailureDomain::kZone;
+  const auto count_role_zones = is_established ? count_named_zones : count_zones;
+  const bool has_zones = count_role_zones(nodes, NodeRole::kKeeper) >= (is_established ? 1 : kMinZoneCount) &&
+                         (role != NodeRole::kMerger || count_role_zones(nodes, role) >= 2);
   return has_zones ? FailureDomain::kZone : FailureDomain::kMachine;
 }
 

@@ -19,7 +19,11 @@ size_t count_zones(const NodeRecordList& nodes, NodeRole role);
 
 // Returns the domain that the copies on `role` must not share. It is kZone if the keepers have kMinZoneCount zones, and
 // for mergers only if they have two. `nodes` are all registered ones, so that no failure changes the result.
-FailureDomain select_failure_domain(const NodeRecordList& nodes, NodeRole role = NodeRole::kKeeper);
+//
+// If `established_domain` is kZone, the keepers keep it until none of them has a zone, so that no removal or addition
+// lowers the guarantee. Mergers then need two zones among those that have one.
+FailureDomain select_failure_domain(const NodeRecordList& nodes, NodeRole role = NodeRole::kKeeper,
+                                    FailureDomain established_domain = FailureDomain::kMachine);
 
 // Nodes on one machine fail together whatever their zones are.
 inline bool share_failure_domain(FailureDomain domain, const MachineId& left, const MachineId& right) {

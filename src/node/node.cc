@@ -305,6 +305,7 @@ void Node::start_role() {
   if (unknown_ranges_) context_->unknown_ranges = *unknown_ranges_;
   context_->metadata_generation = identity_.recoveries.size();
   context_->new_catalog_heads = catalog_heads;
+  if (mirrored_store_) context_->confirm_mirrors = std::bind_front(&MirroredStore::confirm_mirrors, &*mirrored_store_);
   health_service_.emplace(*context_);
   context_->health->add_check(std::bind_front(&LocalMirror::report_problems, &*local_mirror_));
   role_ = create_role(*context_, options_, archive_);

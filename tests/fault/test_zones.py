@@ -57,7 +57,7 @@ def test_status_reports_labels_that_promise_too_much(start_cluster, options, pro
         status = cluster.run_client_command("status").record
         return len(status["problems"]) == 1 and problem in status["problems"][0] and status
 
-    assert wait_until(get_status_with_one_problem)["tolerated_failure"] == "machine"
+    assert wait_until(get_status_with_one_problem)["tolerated_failure"] == "process"
 
 
 def test_local_cluster_keeps_its_zones(start_cluster):

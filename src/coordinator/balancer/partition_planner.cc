@@ -97,8 +97,7 @@ void check_placement(const PartitionRecord& stored, const PartitionRecord& plann
 
 class PartitionPlanner {
  public:
-  PartitionPlanner(const ClusterView& view, Duration replace_after)
-      : view_(view), domain_(select_failure_domain(view.list_node_records())) {
+  PartitionPlanner(const ClusterView& view, Duration replace_after) : view_(view), domain_(view.get_failure_domain()) {
     for (const auto& [name, node] : view.nodes) {
       const NodeStatus& status = node.status;
       if (status.node.role != NodeRole::kKeeper) continue;
@@ -255,10 +254,11 @@ class PartitionPlanner {
     if (is_healthy && !balance_leader(partition)) balance_followers(partition);
   }
 
-  // Of the assignees on one machine, only one can be a member. They arise when a node's machine or label changes.
+  // Of the assignees in one failure domain, only one can be a member. They arise when a node's machine or labels
+  // change.
   bool is_redundant_assignee(const PartitionRecord& partition, size_t assignee_index) {
     const NodeEndpoint& assignee = partition.assignees[assignee_index];
-    return shares_domain(FailureDomain::kMachine, get_keeper(assignee),
+    return shares_domain(domain_ == FailureDomain::kZone ? partition.failure_domain : domain_, get_keeper(assignee),
                          list_other_assignees(partition, assignee_index)) &&
            (partition.epochs.empty() ||
             (view_.has_live_leader(partition) && find_member(partition.epochs.back(), assignee.name) == nullptr));
@@ -405,9 +405,10 @@ class PartitionPlanner {
     }
   }
 
-  // Until the assignees are in distinct zones, an epoch could otherwise not have all of them as members.
+  // Until the assignees are in distinct zones, an epoch could otherwise not have all of them as members. A
+  // partition that has reached the zone keeps it if an assignee moves into the zone of another.
   void set_failure_domain(PartitionRecord& partition) {
-    partition.failure_domain = domain_;
+    if (std::exchange(partition.failure_domain, domain_) == domain_) return;
     for (size_t index = 0; index < partition.assignees.size(); ++index) {
       if (shares_domain(domain_, get_keeper(partition.assignees[index]), list_other_assignees(partition, index)))
         partition.failure_domain = FailureDomain::kMachine;

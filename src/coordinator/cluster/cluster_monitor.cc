@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kPollTimeout = 2s;
+constexpr Duration kQueryTimeout = 500ms;  // Below the timeout of a client's first attempt.
 
 // After this time, the other coordinators have noticed a crash too.
 bool is_unreachable_merger(const NodeStatus& status) {
@@ -31,8 +32,11 @@ bool apply_reply(NodeView& node, Result<KeeperLoad> load) {
 // The last status is kept, so that a merger can be removed after it was drained and stopped.
 bool apply_reply(NodeView& node, const Result<MergerStatus>& status) {
   node.merger_status.write_delay = {};
-  if (status) node.merger_status = *status;
-  return status.has_value();
+  if (!status) return false;
+  node.merger_status = *status;
+  // Release 0.5.0 does not say which drain it answers.
+  if (!status->drain_revision) node.merger_status.drain_revision = node.state_revision;
+  return true;
 }
 
 bool apply_reply(const NodeView& node, const Result<GetTimeReply>& reply) {
@@ -55,9 +59,9 @@ ClusterMonitor::ClusterMonitor(const NodeContext& node, Session& session)
   node.server.register_handler<FindLiveMergersRequest>(
       [this](const FindLiveMergersRequest& request, const Responder<FindLiveMergersReply>& responder) {
         FindLiveMergersReply reply;
-        for (const NodeStatus& merger : get_mergers()) {
-          if (merger.is_live && std::ranges::count(request.mergers, merger.node.incarnation) > 0)
-            reply.mergers.push_back(merger.node.incarnation);
+        for (const auto& [name, peer] : view_.nodes) {
+          if (peer.status.is_live && std::ranges::count(request.mergers, peer.status.node.incarnation) > 0)
+            reply.mergers.push_back(peer.status.node.incarnation);
         }
         responder.send_reply(reply);
       });
@@ -86,6 +90,23 @@ void ClusterMonitor::wait_for_first_polls(MonotonicTime call_time, const Callbac
   session_.schedule_task(10ms, scope_.bind([=, this] { wait_for_first_polls(call_time, callback); }));
 }
 
+void ClusterMonitor::confirm_unreachable(const NodeRecord& node, const Callback<void>& callback) {
+  std::vector<NodeStatus> coordinators = get_coordinators();
+  std::erase_if(coordinators,
+                [this](const NodeStatus& other) { return !other.is_live || other.node.name == own_name_; });
+  const auto ask_coordinator = [this, coordinators, node](size_t index, const Callback<void>& on_done) {
+    const NodeRecord& coordinator = coordinators[index].node;
+    const auto on_reply = [on_done, node, name = coordinator.name](const Result<FindLiveMergersReply>& reply) {
+      if (!reply || reply->mergers.empty()) return on_done({});
+      on_done(make_error(ErrorCode::kUnavailable,
+                         "node {:?} still answers {}, so it cannot be declared lost; stop it first", node.name, name));
+    };
+    session_.get_rpc_client().call(coordinator.address, FindLiveMergersRequest{{node.incarnation}}, kQueryTimeout,
+                                   on_reply);
+  };
+  run_operations(runtime_, coordinators.size(), SIZE_MAX, scope_.bind(ask_coordinator), scope_.bind(callback));
+}
+
 bool ClusterMonitor::have_run_concurrently(const std::string& first_name, const std::string& second_name) const {
   const PollState& first = polls_.at(first_name);
   const PollState& second = polls_.at(second_name);
@@ -112,7 +133,7 @@ void ClusterMonitor::apply_node_state(const std::string& name) {
   if (const auto node = view_.nodes.find(name); node != view_.nodes.end()) {
     node->second.status.state = state == NodeState::kDraining ? state : NodeState::kActive;
     if (record != nullptr) node->second.removed_disks = record->removed_disks;
-    if (state != NodeState::kDraining) node->second.merger_status.is_drained = false;
+    node->second.state_revision = node_states_.get_stored_record(make_node_state_key(name)).revision;
     node->second.is_drain_recorded =
         record != nullptr && record->drained_incarnation == node->second.status.node.incarnation;
   } else if (state == NodeState::kLost || state == NodeState::kRemoved) {
@@ -225,8 +246,7 @@ LoadModel& ClusterMonitor::get_load_model() {
 }
 
 FailureDomain ClusterMonitor::get_merger_failure_domain() {
-  if (!merger_failure_domain_)
-    merger_failure_domain_ = select_failure_domain(view_.list_node_records(), NodeRole::kMerger);
+  if (!merger_failure_domain_) merger_failure_domain_ = view_.get_failure_domain(NodeRole::kMerger);
   return *merger_failure_domain_;
 }
 

@@ -31,6 +31,9 @@ class ClusterMonitor {
   // Succeeds once the view has every record that was committed before the call, and every node's first poll has ended.
   void refresh_view(const Callback<void>& callback);
 
+  // Yields kUnavailable if `node` is live according to another coordinator that answers in time.
+  void confirm_unreachable(const NodeRecord& node, const Callback<void>& callback);
+
   // Returns whether both registered nodes have answered a poll that was sent after both had registered.
   bool have_run_concurrently(const std::string& first_name, const std::string& second_name) const;
 

@@ -44,7 +44,10 @@ class ClusterProbe {
       : id_(id), context_(context), callback_(std::move(callback)), timer_(context.node.runtime.create_timer()) {
     timer_->start(timeout_, [this] { finish_probe(); });
     list_keys(kNodePrefix, node_listing_);
+    list_keys(kNodeStatePrefix, state_listing_);
     list_keys(kPartitionPrefix, partition_listing_);
+    context_.node.confirm_mirrors(track_request<std::vector<IncarnationId>>(
+        [this](Result<std::vector<IncarnationId>> holders) { mirror_holders_ = std::move(holders); }));
     for (const auto& [name, node] : context_.cluster.get_view().nodes) {
       const NodeRecord& record = node.status.node;
       if (!node.status.is_live) {
@@ -125,7 +128,7 @@ class ClusterProbe {
                                            track_request<HealthReport>(on_reply));
   }
 
-  Problems apply_report(NodeView& node) {
+  Problems apply_report(NodeView& node, FailureDomain merger_domain) {
     const auto entry = reports_.find(node.status.node.incarnation);
     if (entry == reports_.end()) return {"has just started to answer"};
     NodeReport& report = entry->second;
@@ -133,7 +136,20 @@ class ClusterProbe {
     if (report.health->incarnation != entry->first) return {"has just restarted"};
     node.load = std::move(report.load);
     node.merger_status = std::move(report.merger_status);
+    if (node.merger_status.failure_domain.value_or(merger_domain) != merger_domain)
+      report.health->problems.emplace_back("has not yet checked its files against the cluster's failure domain");
     return std::move(report.health->problems);
+  }
+
+  // A removed node answers until it is stopped, and the mirrors' own list of nodes may still have it.
+  void check_mirrors(ProbeResult& result) const {
+    const NodeRecordList nodes = result.view.list_node_records();
+    const auto is_registered = [&](IncarnationId holder) {
+      return std::ranges::count(nodes, holder, &NodeRecord::incarnation) > 0;
+    };
+    if (mirror_holders_ && std::ranges::all_of(*mirror_holders_, is_registered)) return;
+    result.problems.push_back("the metadata has no confirmed mirror in a second failure domain: " +
+                              (mirror_holders_ ? "its node has just left" : mirror_holders_.error().message));
   }
 
   void finish_probe() {
@@ -142,10 +158,13 @@ class ClusterProbe {
     ProbeResult result{.view = monitor.get_view(), .has_metadata = node_listing_ && partition_listing_};
     if (!result.has_metadata) {
       result.problems.push_back(fmt::format("etcd does not answer {}", context_.node.self.name));
-    } else if (!monitor.get_node_records().is_as_new_as(*node_listing_) ||
+    } else if (!monitor.get_node_records().is_as_new_as(*node_listing_) || !state_listing_ ||
+               !monitor.get_node_states().is_as_new_as(*state_listing_) ||
                !monitor.get_partition_records().is_as_new_as(*partition_listing_)) {
       result.problems.push_back(fmt::format("node {} has not seen etcd's latest changes", context_.node.self.name));
     }
+    if (result.has_metadata) check_mirrors(result);
+    const FailureDomain merger_domain = result.view.get_failure_domain(NodeRole::kMerger);
     for (auto& [name, node] : result.view.nodes) {
       if (const auto load = relayed_loads_.find(name); load != relayed_loads_.end() && !node.status.is_live) {
         node.status.is_live = true;
@@ -155,7 +174,7 @@ class ClusterProbe {
         continue;
       }
       if (!node.status.is_live) continue;
-      for (const std::string& problem : apply_report(node))
+      for (const std::string& problem : apply_report(node, merger_domain))
         result.problems.push_back(fmt::format("node {} {}", name, problem));
       const auto report = reports_.find(node.status.node.incarnation);
       if (node.status.node.role == NodeRole::kMerger && report != reports_.end() && report->second.health)
@@ -171,7 +190,10 @@ class ClusterProbe {
   const std::unique_ptr<Timer> timer_;
   size_t pending_count_ = 0;
   std::optional<KeyListing> node_listing_;
+  std::optional<KeyListing> state_listing_;
   std::optional<KeyListing> partition_listing_;
+  Result<std::vector<IncarnationId>> mirror_holders_ =
+      make_error(ErrorCode::kUnavailable, "no reply within {}", timeout_);
   std::map<IncarnationId, NodeReport> reports_;
   std::map<std::string, KeeperLoad> relayed_loads_;
   CallbackScope scope_;

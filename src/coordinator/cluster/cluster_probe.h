@@ -13,12 +13,12 @@ struct ProbeResult {
   std::vector<Address> responsive_mergers;
 };
 
-// Lists the node and partition records in etcd, and asks every live node for its report and its health checks.
+// Lists the nodes, their states and the partitions in etcd, and asks every live node for its report and health checks.
 // Calls `callback` within a second, unless the archive is slow.
 //
 // Invariant: if the result has no problem, then the records in its view are at least as new as etcd's were at the
 // call, and every live node in it has answered a request that was sent after the call, as its registered incarnation.
-// The monitor's cached state can therefore only add a problem.
+// So have mirrors of the metadata in two failure domains. The monitor's cached state can therefore only add a problem.
 void probe_cluster(CoordinatorContext& context, std::function<void(ProbeResult)> callback);
 
 }  // namespace storylog

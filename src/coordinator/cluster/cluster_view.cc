@@ -16,6 +16,13 @@ NodeRecordList ClusterView::list_node_records() const {
   return records;
 }
 
+FailureDomain ClusterView::get_failure_domain(NodeRole role) const {
+  const bool is_zone_established = std::ranges::any_of(
+      partitions, [](const auto& entry) { return entry.second.failure_domain == FailureDomain::kZone; });
+  return select_failure_domain(list_node_records(), role,
+                               is_zone_established ? FailureDomain::kZone : FailureDomain::kMachine);
+}
+
 bool ClusterView::is_live(std::string_view name) const {
   const NodeView* node = find_node(name);
   return node != nullptr && node->status.is_live;
@@ -58,8 +65,12 @@ bool ClusterView::is_caught_up(const PartitionRecord& partition, std::string_vie
 
 bool ClusterView::is_drained(const NodeView& node) const {
   if (node.status.state != NodeState::kDraining) return false;
-  if (node.status.node.role == NodeRole::kMerger)
-    return node.merger_status.is_drained || (node.is_drain_recorded && !node.status.is_live);
+  if (node.status.node.role == NodeRole::kMerger) {
+    const MergerStatus& report = node.merger_status;
+    // A cancellation clears the record, so a report from before the recording belongs to the same drain.
+    if (node.is_drain_recorded) return report.is_drained || !node.status.is_live;
+    return report.is_drained && report.drain_revision == node.state_revision;
+  }
   const std::string& keeper_name = node.status.node.name;
   return std::ranges::all_of(partitions, [&](const auto& entry) {
     const PartitionRecord& partition = entry.second;

@@ -33,6 +33,7 @@ struct NodeView {
   KeeperLoad load;  // Empty unless the node is a live keeper.
   LoadAverages averages;
   Duration remaining_slow_time{};
+  Revision state_revision;         // Of its NodeStateRecord.
   bool is_drain_recorded = false;  // NodeStateRecord::drained_incarnation is the registered one.
   MergerStatus merger_status;
   std::vector<DiskId> removed_disks;  // See NodeStateRecord.
@@ -66,6 +67,8 @@ struct ClusterView {
 
   const NodeView* find_node(std::string_view name) const;
   NodeRecordList list_node_records() const;
+  // See select_failure_domain. The zone is established while it is the failure domain of any partition.
+  FailureDomain get_failure_domain(NodeRole role = NodeRole::kKeeper) const;
   bool is_live(std::string_view name) const;
   // Returns whether the node is a merger whose disk has stalled while that of a live one has not.
   bool has_stalled_disk(const NodeView& node) const;

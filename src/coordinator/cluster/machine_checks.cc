@@ -26,13 +26,18 @@ bool share_one_machine(const NodeList& nodes) {
 
 bool share_one_zone(const NodeList& nodes) {
   return nodes.size() > 1 && std::ranges::all_of(nodes, [&](const NodeView* node) {
-           return node->status.node.zone == nodes.front()->status.node.zone;
+           return !node->status.node.zone.empty() && node->status.node.zone == nodes.front()->status.node.zone;
          });
 }
 
-bool lack_second_copy_location(const NodeList& nodes) {
-  return share_one_machine(nodes) &&
-         std::ranges::none_of(nodes, [](const NodeView* node) { return node->merger_status.has_archive; });
+bool has_archive(const NodeList& nodes) {
+  return std::ranges::any_of(nodes, [](const NodeView* node) { return node->merger_status.has_archive; });
+}
+
+bool lack_second_copy_location(const NodeList& nodes) { return share_one_machine(nodes) && !has_archive(nodes); }
+
+bool lack_second_zone(const ClusterView& view, const NodeList& nodes, NodeRole role) {
+  return share_one_zone(nodes) && !has_archive(nodes) && view.get_failure_domain(role) == FailureDomain::kZone;
 }
 
 // Nodes that declare a single machine count as one machine each, which is wrong once the cluster has a second one.
@@ -63,6 +68,11 @@ std::vector<std::string> list_machine_problems(const ClusterView& view) {
         fmt::format("events accumulate on the keepers: merging needs mergers on two machines or an archive, but all "
                     "live mergers are on machine {:?} (see node.machine)",
                     get_machine_name(nodes.front()->status.node)));
+  } else if (lack_second_zone(view, nodes, NodeRole::kMerger)) {
+    problems.push_back(
+        fmt::format("events accumulate on the keepers: merging needs mergers in two zones or an archive, but all "
+                    "live mergers are in zone {:?}",
+                    nodes.front()->status.node.zone));
   }
   std::ranges::copy(list_live_nodes(view, NodeRole::kKeeper), std::back_inserter(nodes));
   if (auto problem = find_false_declaration(std::move(nodes))) problems.push_back(std::move(*problem));
@@ -71,7 +81,7 @@ std::vector<std::string> list_machine_problems(const ClusterView& view) {
 
 bool needs_another_assignee(const ClusterView& view, const PartitionRecord& partition) {
   if (partition.assignees.size() >= kAssigneeCount) return false;
-  const FailureDomain domain = select_failure_domain(view.list_node_records());
+  const FailureDomain domain = view.get_failure_domain();
   return std::ranges::any_of(view.nodes, [&](const auto& entry) {
     const NodeView& keeper = entry.second;
     return keeper.is_available_keeper() && std::ranges::none_of(partition.assignees, [&](const NodeEndpoint& assignee) {
@@ -86,14 +96,13 @@ Result<void> validate_remaining_machines(const ClusterView& view, const NodeReco
   std::erase_if(nodes, [&](const NodeView* other) {
     return other->status.node.name == node.name || other->status.state != NodeState::kActive;
   });
-  if (node.role == NodeRole::kKeeper && select_failure_domain(view.list_node_records()) == FailureDomain::kZone &&
-      share_one_zone(nodes)) {
-    return make_error(
-        ErrorCode::kInvalidArgument,
-        "draining node {:?} would leave all live and active keepers in zone {:?}; two copies need two zones", node.name,
-        nodes.front()->status.node.zone);
+  if (node.role == NodeRole::kCoordinator) return {};
+  if (lack_second_zone(view, nodes, node.role)) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "draining node {:?} would leave all live and active {}s in zone {:?}; two copies need two zones",
+                      node.name, get_role_name(node.role), nodes.front()->status.node.zone);
   }
-  if (node.role == NodeRole::kCoordinator || !lack_second_copy_location(nodes)) return {};
+  if (!lack_second_copy_location(nodes)) return {};
   return make_error(
       ErrorCode::kInvalidArgument,
       "draining node {:?} would leave all live and active {}s on machine {:?}; two copies need two machines", node.name,

@@ -78,20 +78,23 @@ Result<NodeState> choose_node_state(const ClusterMonitor& cluster, const NodeVie
 
 using NodeStateChange = std::function<bool(NodeStateRecord&, Transaction&)>;
 
-// Returns conditions on the states of enough active nodes to justify validate_drain: the first two, and the first on
-// another machine. Concurrent drains therefore cannot each count on the other's node.
+// Returns conditions on the states of enough active nodes to justify validate_drain: the first two, the first on
+// another machine, and the first in another zone. Concurrent drains therefore cannot each count on the other's node.
 std::vector<Transaction::Condition> list_drain_conditions(const ClusterMonitor& cluster, const NodeRecord& node) {
   std::vector<Transaction::Condition> conditions;
   const NodeRecord* first = nullptr;
   bool has_second_machine = false;
+  bool has_second_zone = false;
   size_t node_count = 0;
   for (const auto& [name, other] : cluster.get_view().nodes) {
     if (!is_active_peer(other.status, node)) continue;
     if (first == nullptr) first = &other.status.node;
     const bool adds_machine = !has_second_machine && !is_same_machine(*first, other.status.node);
-    if (node_count >= 2 && !adds_machine) continue;
+    const bool adds_zone = !has_second_zone && first->zone != other.status.node.zone;
+    if (node_count >= 2 && !adds_machine && !adds_zone) continue;
     ++node_count;
     has_second_machine |= adds_machine && first != &other.status.node;
+    has_second_zone |= adds_zone;
     const std::string state_key = make_node_state_key(name);
     const std::string node_key = make_node_key(name);
     conditions.push_back({state_key, cluster.get_node_states().get_stored_record(state_key).revision});
@@ -101,7 +104,8 @@ std::vector<Transaction::Condition> list_drain_conditions(const ClusterMonitor& 
 }
 
 // The same transaction unregisters a removed or lost node. It requires the registration on which the decision rests,
-// so a delayed change can neither undo a removal nor apply to a later start of the node.
+// so a delayed change can neither undo a removal nor apply to a later start of the node. That the node is drained holds
+// only for the state record that the view has.
 NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatus& status, NodeState state,
                                   bool removes_node) {
   const std::string node_key = make_node_key(status.node.name);
@@ -109,11 +113,15 @@ NodeStateChange make_state_change(const ClusterMonitor& cluster, const NodeStatu
   // A stopped merger cannot report this to another coordinator, or to this one after a restart.
   const bool is_drained_merger =
       status.node.role == NodeRole::kMerger && view.is_drained(view.nodes.at(status.node.name));
+  const bool needs_drain = state == NodeState::kRemoved || (is_drained_merger && state == NodeState::kDraining);
+  const NodeStateRecord* cached = cluster.get_node_states().find_record(make_node_state_key(status.node.name));
+  const uint64_t cached_change_count = cached != nullptr ? cached->change_count : 0;
   return [=, revision = cluster.get_node_records().get_stored_record(node_key).revision,
           drain_conditions = list_drain_conditions(cluster, status.node)](NodeStateRecord& record,
                                                                           Transaction& transaction) {
     const bool is_draining = record.state == NodeState::kDraining;
     if (state == NodeState::kActive && !is_draining) return false;
+    if (needs_drain && record.change_count != cached_change_count) return false;
     if (!is_draining && state != NodeState::kLost) {
       if (status.state == NodeState::kDraining) return false;  // The view is outdated, so no drain was validated.
       transaction.conditions = drain_conditions;
@@ -160,10 +168,21 @@ RecordMutation<NodeStateRecord> make_mutation(const std::string& name, bool is_r
   };
 }
 
+// Returns a drained node whose removal was requested, or null.
+const NodeView* find_removable_node(const ClusterMonitor& cluster) {
+  const ClusterView& view = cluster.get_view();
+  for (const auto& [name, node] : view.nodes) {
+    if (!view.is_drained(node) || !validate_removal(view, node.status.node)) continue;
+    const NodeStateRecord* record = cluster.get_node_states().find_record(make_node_state_key(name));
+    if (record != nullptr && record->is_removal_pending) return &node;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(context) {
-  context.register_view_handler<ChangeNodeRequest>(std::bind_front(&NodeAdminService::change_node, this));
+  context.register_view_handler<ChangeNodeRequest>(std::bind_front(&NodeAdminService::handle_request, this));
   // Like the status, it reports this coordinator's observations, which operators need most while etcd is down.
   context.node.server.register_handler<ListNodesRequest>(
       [this](ListNodesRequest, const Responder<ListNodesReply>& responder) {
@@ -176,23 +195,34 @@ NodeAdminService::NodeAdminService(CoordinatorContext& context) : context_(conte
       });
 }
 
+// The cached partitions may be older than the cached drain. The next round repeats a failed removal.
 void NodeAdminService::finish_removals() {
-  const ClusterView& view = context_.cluster.get_view();
-  for (const auto& [name, node] : view.nodes) {
-    if (!view.is_drained(node) || !validate_removal(view, node.status.node)) continue;
-    const std::string key = make_node_state_key(name);
-    const NodeStateRecord* cached = context_.cluster.get_node_states().find_record(key);
-    if (cached == nullptr || !cached->is_removal_pending || std::exchange(is_removing_, true)) continue;
-    const auto remove_node = [count = cached->change_count,
-                              change = make_state_change(context_.cluster, node.status, NodeState::kRemoved, true)](
-                                 NodeStateRecord& record, Transaction& transaction) {
-      return record.change_count == count && change(record, transaction);
-    };
-    // The next round repeats a failed removal.
-    update_record<NodeStateRecord>(context_.node.metadata, scope_, key,
-                                   make_mutation(name, true, ChangeGuard(std::nullopt), remove_node),
+  if (is_removing_ || find_removable_node(context_.cluster) == nullptr) return;
+  is_removing_ = true;
+  context_.cluster.refresh_view(scope_.bind([this](const Result<void>& refreshed) {
+    const NodeView* node = refreshed ? find_removable_node(context_.cluster) : nullptr;
+    is_removing_ = node != nullptr;
+    if (!is_removing_) return;
+    const std::string& name = node->status.node.name;
+    const NodeStateChange change = make_state_change(context_.cluster, node->status, NodeState::kRemoved, true);
+    update_record<NodeStateRecord>(context_.node.metadata, scope_, make_node_state_key(name),
+                                   make_mutation(name, true, ChangeGuard(std::nullopt), change),
                                    [this](const Result<StoredRecord<NodeStateRecord>>&) { is_removing_ = false; });
-  }
+  }));
+}
+
+// The client retries the error, because the other coordinators may only be about to notice the node's failure.
+void NodeAdminService::handle_request(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder) {
+  const NodeView* node = context_.cluster.get_view().find_node(request.name);
+  if (request.change != NodeChange::kRemoveLost || node == nullptr || node->status.is_live)
+    return change_node(request, responder);
+  const auto on_confirmed = [=, this, incarnation = node->status.node.incarnation](const Result<void>& confirmed) {
+    if (!confirmed) return responder.send_error(confirmed.error());
+    const NodeView* current = context_.cluster.get_view().find_node(request.name);
+    if (current == nullptr || current->status.node.incarnation == incarnation) return change_node(request, responder);
+    responder.send_error(make_error(ErrorCode::kUnavailable, "node {:?} has just restarted", request.name));
+  };
+  context_.cluster.confirm_unreachable(node->status.node, scope_.bind(on_confirmed));
 }
 
 void NodeAdminService::change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder) {

@@ -15,6 +15,7 @@ class NodeAdminService {
   void finish_removals();
 
  private:
+  void handle_request(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder);
   void change_node(const ChangeNodeRequest& request, const Responder<ChangeNodeReply>& responder);
 
   CoordinatorContext& context_;

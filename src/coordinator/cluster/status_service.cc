@@ -37,6 +37,12 @@ void add_watermarks(CoordinatorContext& context, const std::vector<Address>& mer
                       [result, callback] { callback(*result); });
 }
 
+// Requires a healthy cluster. Nodes that only declare a machine of their own may all have one disk.
+const char* get_tolerated_failure(const ClusterView& view, const ZoneAssessment& zones) {
+  if (zones.tolerates_zone_loss) return "zone";
+  return std::ranges::any_of(view.list_node_records(), &NodeRecord::is_single_machine) ? "process" : "machine";
+}
+
 // If the keepers themselves are down, no coordinator serves clients better, and a starting cluster needs this one.
 Result<void> check_connectivity(const CoordinatorContext& context) {
   constexpr Duration kMinAbsence = 6s;
@@ -100,7 +106,7 @@ ClusterStatus StatusService::compute_status(const ProbeResult& probe) const {
   add_story_progress(probe.view, stories, status);
   add_operator_actions(probe.view, status);
   const ZoneAssessment zones = assess_zones(probe.view, context_.options, *context_.node.etcd_member_count);
-  if (status.is_healthy()) status.tolerated_failure = zones.tolerates_zone_loss ? "zone" : "machine";
+  if (status.is_healthy()) status.tolerated_failure = get_tolerated_failure(probe.view, zones);
   status.problems.insert(status.problems.end(), zones.problems.begin(), zones.problems.end());
   return status;
 }

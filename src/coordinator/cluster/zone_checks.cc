@@ -88,10 +88,10 @@ ZoneAssessment assess_zones(const ClusterView& view, const CoordinatorOptions& o
                          std::ranges::count_if(nodes, lacks_zone), (*node)->name)}};
   }
   if (const size_t zone_count = count_zones(nodes, NodeRole::kKeeper); zone_count < kMinZoneCount) {
-    return {
-        {fmt::format("the loss of a zone would lose data: the keepers need {} zones, and have {}; add keepers in "
-                     "further zones, or remove node.zone from every node",
-                     kMinZoneCount, zone_count)}};
+    return {{fmt::format(
+        "the loss of a zone would {}: the keepers need {} zones, and have {}; add keepers in further "
+        "zones, or remove node.zone from every node",
+        view.get_failure_domain() == FailureDomain::kZone ? "stop appends" : "lose data", kMinZoneCount, zone_count)}};
   }
   ZoneAssessment assessment;
   check_partitions(view, assessment.problems);

@@ -44,11 +44,15 @@ std::map<PartitionId, Epoch> LossRepair::list_due_partitions(const ClusterView& 
 
 LossRepair::LossRepair(CoordinatorContext& context, std::map<PartitionId, Epoch> epochs)
     : context_(context), epochs_(std::move(epochs)) {
-  for (const auto& [id, partition] : context_.cluster.get_view().partitions) {
-    if (partition.epochs.empty()) continue;
-    ++pending_count_;
-    list_shards(id, {});
-  }
+  // A partition that the cache lacks may have the only successor that bounds a lost shard's events.
+  context_.cluster.refresh_view(scope_.bind([this](const Result<void>& refreshed) {
+    if (!refreshed) return fail_attempt(refreshed.error());
+    for (const auto& [id, partition] : context_.cluster.get_view().partitions) {
+      if (partition.epochs.empty()) continue;
+      ++pending_count_;
+      list_shards(id, {});
+    }
+  }));
 }
 
 void LossRepair::list_shards(PartitionId partition, ShardId start_after) {

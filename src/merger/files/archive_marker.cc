@@ -6,7 +6,7 @@ namespace storylog {
 namespace {
 
 constexpr const char* kMarkerPrefix = "markers/";
-// Outlasts a stale list of mergers, and lets a merger that has seen the marker restore it first.
+// Lets a merger that has seen the marker restore it first.
 constexpr int kMinOrphanedCheckCount = 10;
 constexpr Duration kUnconfirmedCheckInterval = 10s;
 constexpr std::string_view kMarkerContent = "storylog archive\n";
@@ -113,10 +113,12 @@ void ArchiveMarker::verify_markers(bool may_update) {
     const bool knows_location = seen_marker_key_ == record.marker_key || (self_ && record.unconfirmed_writer == self_);
     const bool may_restore = !state.is_complete && state.is_mounted;
     if (may_restore && knows_location) return restore_markers(record.marker_key, state.status);
-    const bool is_orphaned = may_restore && !state.status && is_disk_gone_(*record.unconfirmed_writer);
-    orphaned_check_count_ = is_orphaned ? orphaned_check_count_ + 1 : 0;
-    if (orphaned_check_count_ >= kMinOrphanedCheckCount) return restore_markers(generate_marker_key(), state.status);
-    set_status(state.status);
+    const auto finish_check = [this, status = state.status](bool is_orphaned) {
+      orphaned_check_count_ = is_orphaned ? orphaned_check_count_ + 1 : 0;
+      if (orphaned_check_count_ >= kMinOrphanedCheckCount) return restore_markers(generate_marker_key(), status);
+      set_status(status);
+    };
+    may_restore && !state.status ? check_disk_removed_(*record.unconfirmed_writer, finish_check) : finish_check(false);
   });
 }
 

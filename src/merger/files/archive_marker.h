@@ -30,12 +30,15 @@ struct ArchiveRecord {
 // them still have their copies.
 class ArchiveMarker {
  public:
+  // Yields true only if etcd has confirmed, after the call, that no merger has the disk.
+  using DiskLookup = std::function<void(DiskId, const std::function<void(bool)>&)>;
+
   // `store` is null if no archive is configured.
   ArchiveMarker(Runtime& runtime, MetadataStore& metadata, ObjectStore* store, DiskId self, Duration grace_period);
 
   const Result<void>& get_status() const { return status_; }
   // If the disk of the unconfirmed writer no longer exists and the marker is missing, a new marker replaces it.
-  void set_disk_lookup(std::function<bool(DiskId)> is_disk_gone) { is_disk_gone_ = std::move(is_disk_gone); }
+  void set_disk_lookup(DiskLookup check_disk_removed) { check_disk_removed_ = std::move(check_disk_removed); }
   // Call it when an operation on the store has failed.
   void request_check() { needs_check_ = true; }
 
@@ -63,7 +66,7 @@ class ArchiveMarker {
   MonotonicTime grace_start_;  // When the record last changed, or a check last failed.
   MonotonicTime last_check_time_;
   Result<void> status_;
-  std::function<bool(DiskId)> is_disk_gone_ = [](DiskId) { return false; };
+  DiskLookup check_disk_removed_ = [](DiskId, const auto& callback) { callback(false); };
   std::string seen_marker_key_;
   int orphaned_check_count_ = 0;  // Consecutive checks that found neither the marker nor its writer.
   bool needs_check_ = true;

@@ -42,6 +42,9 @@ void FileReplicator::store_two_copies(SegmentFileDraft draft, const Callback<Sto
   const auto transfer = std::make_shared<Transfer>(Transfer{
       SharedBytes(std::move(draft.content)), SharedBytes(encode_file_trailer(draft.table)), std::move(draft.table)});
   send_file(transfer, holders, [this, transfer, callback] {
+    // A status that was collected during the transfer has not covered the file.
+    if (!transfer->error && directory_.share_failure_domain(transfer->table.holders))
+      transfer->error = Error{ErrorCode::kUnavailable, "the holders have come to share a failure domain"};
     if (!transfer->error) return callback(StoredFile{std::move(transfer->table)});
     STORYLOG_COVER("merger.copy_failed");
     discard_file(transfer->table.file, transfer->table.holders);

@@ -40,7 +40,10 @@ class LocalFileStore {
   LocalFileStore(const MergerContext& context, const MergerDirectory& mergers);
 
   const std::map<SegmentFileId, LocalFile>& get_files() const { return files_; }
-  bool is_empty() const { return files_.empty() && unreadable_files_.empty() && upload_copies_.empty(); }
+  // Returns whether it has no file, and no admitted write can add one.
+  bool is_empty() const {
+    return files_.empty() && unreadable_files_.empty() && upload_copies_.empty() && write_start_times_.empty();
+  }
   // Returns null if the file is absent. The pointer is valid until control returns to the event loop.
   LocalFile* find_file(SegmentFileId file);
   // Schedules the repair of `file`, if it is present.

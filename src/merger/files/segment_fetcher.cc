@@ -133,9 +133,10 @@ void SegmentFetcher::read_next_copy(const FetchPointer& fetch) {
   if (source == kArchiveSource) return archive_.read_ranges(fetch->extent, fetch->ranges, on_read);
   if (source == context_.self.disk) return local_files_.read_ranges(fetch->extent.file, fetch->ranges, on_read);
   if (directory_.find_merger(source) != nullptr) return read_with_hedge(fetch, on_read);
-  // Only a current listing proves that the disk was removed.
-  directory_.refresh_listing([=, this](const Result<void>& refreshed) {
-    refreshed ? read_from_peer(fetch, source, on_read) : on_read(refreshed.error());
+  directory_.confirm_membership([=, this](const Result<ConfirmedMembership>& membership) {
+    if (!membership) return on_read(membership.error());
+    if (!membership->is_disk_removed(source)) return read_from_peer(fetch, source, on_read);
+    on_read(make_error(ErrorCode::kDataLoss, "disk={} was wiped or removed", source));
   });
 }
 
@@ -167,7 +168,7 @@ void SegmentFetcher::read_with_hedge(const FetchPointer& fetch, const Callback<s
 
 void SegmentFetcher::read_from_peer(const FetchPointer& fetch, DiskId disk, const Callback<std::string>& callback) {
   const NodeStatus* holder = directory_.find_merger(disk);
-  if (holder == nullptr) return callback(make_error(ErrorCode::kDataLoss, "disk={} was wiped or removed", disk));
+  if (holder == nullptr) return callback(make_error(ErrorCode::kUnavailable, "no known merger has disk={}", disk));
   const std::vector<std::vector<ByteRange>> groups = split_for_transfer(fetch->ranges);
   const auto result = std::make_shared<Result<std::string>>(std::string());
   const auto read_group = [=, this, address = holder->node.address](size_t index, const Task& on_done) {
@@ -187,11 +188,13 @@ void SegmentFetcher::read_from_peer(const FetchPointer& fetch, DiskId disk, cons
                       [result, callback] { callback(std::move(*result)); });
 }
 
-// Only a current listing has every merger that may hold one.
 void SegmentFetcher::search_upload_copies(const FetchPointer& fetch) {
   fetch->seeks_upload_copy = true;
-  directory_.refresh_listing([this, fetch](const Result<void>& refreshed) {
-    fetch->is_any_copy_unreachable |= !refreshed;
+  directory_.confirm_membership([this, fetch](const Result<ConfirmedMembership>& membership) {
+    if (!membership) {
+      fetch->is_any_copy_unreachable = true;
+      fetch->causes += "; " + membership.error().message;
+    }
     for (const NodeStatus& merger : directory_.get_mergers()) {
       if (merger.node.disk == context_.self.disk) continue;
       if (merger.is_live) {

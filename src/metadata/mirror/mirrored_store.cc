@@ -26,13 +26,14 @@ bool is_exempt(std::string_view key) {
 
 struct MirroredStore::Round {
   WaitForMirrorRequest request;
-  Callback<void> callback;  // Empty once it has run.
+  Callback<std::vector<IncarnationId>> callback;  // Empty once it has run.
   int64_t candidate_offset = 0;
   FailureDomain domain = FailureDomain::kMachine;
   std::set<DiskId> asked_mirrors;
   std::set<DiskId> pending_mirrors;
   std::unique_ptr<Timer> hedge_timer;
   std::vector<MachineId> copies;
+  std::vector<IncarnationId> holders;  // Of `copies`.
   bool has_coordinator_copy = false;
   bool needs_two_domains = false;
   bool has_slow_mirror = false;  // A request may have reached a mirror that is still loading.
@@ -53,7 +54,7 @@ class MirroredStore::Watch final : public MetadataWatch {
     const Revision revision = changes->back().revision;
     std::ranges::move(*changes, std::back_inserter(changes_));
     if (store_.is_protected(revision)) return deliver_changes();
-    store_.protect_revision(revision, true, scope_.bind([this](const Result<void>& result) {
+    store_.protect_revision(revision, true, scope_.bind([this](const Result<std::vector<IncarnationId>>& result) {
       result ? deliver_changes() : end_watch(result.error());
     }));
   }
@@ -90,13 +91,19 @@ MirroredStore::MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore&
   server.register_handler<ProtectRevisionRequest>(
       [this](const ProtectRevisionRequest& request, const Responder<EmptyReply>& responder) {
         if (is_protected(request.revision)) return responder.send_reply({});
-        protect_revision(request.revision, false, [responder](const Result<void>& result) {
+        protect_revision(request.revision, false, [responder](const Result<std::vector<IncarnationId>>& result) {
           result ? responder.send_reply({}) : responder.send_error(result.error());
         });
       });
 }
 
-void MirroredStore::protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback) {
+// Even a mirror that is still loading has revision zero.
+void MirroredStore::confirm_mirrors(const Callback<std::vector<IncarnationId>>& callback) {
+  protect_revision(std::max(protected_revision_, Revision{1}), true, callback);
+}
+
+void MirroredStore::protect_revision(Revision revision, bool is_urgent,
+                                     const Callback<std::vector<IncarnationId>>& callback) {
   if (nodes_.is_loaded()) {
     return request_copies(
         std::make_shared<Round>(Round{{revision, is_urgent}, callback, candidate_offset_, get_failure_domain()}));
@@ -175,6 +182,7 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
   if (reply) {
     failed_mirrors_.erase(node.disk);
     round->copies.push_back(get_machine_id(node));
+    round->holders.push_back(node.incarnation);
     round->has_coordinator_copy |= node.role == NodeRole::kCoordinator;
   } else {
     failed_mirrors_.insert(node.disk);
@@ -185,9 +193,9 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
   if (round->has_coordinator_copy &&
       (!round->needs_two_domains || has_two_failure_domains(round->domain, round->copies))) {
     protected_revision_ = std::max(protected_revision_, round->request.revision);
-    return std::exchange(round->callback, nullptr)({});
+    return std::exchange(round->callback, nullptr)(round->holders);
   }
-  if (!reply) request_copies(round);
+  if (!reply || node.disk == self_.disk) request_copies(round);
   if (reply && node.disk == self_.disk && round->asked_mirrors.size() == 2) schedule_hedge(round);
   if (!round->pending_mirrors.empty()) return;
   // All candidates are down, and removing them is itself a change that needs a mirror.
@@ -198,9 +206,10 @@ void MirroredStore::handle_copy(const std::shared_ptr<Round>& round, const NodeR
 }
 
 // After a common start, all coordinators' mirrors take about as long as this node's. A further candidate would only
-// start the same listing, delay theirs, and keep a copy of the metadata in its memory from then on.
+// start the same listing, delay theirs, and keep a copy of the metadata in its memory from then on. Until this node's
+// mirror has answered, a coordinator that refuses may only have started a little later.
 bool MirroredStore::may_be_loading(const NodeRecord& node) const {
-  return node.role == NodeRole::kCoordinator && slow_mirrors_.contains(node.disk) &&
+  return node.role == NodeRole::kCoordinator && (slow_mirrors_.contains(node.disk) || !load_deadline_) &&
          runtime_.get_monotonic_time() <
              std::max(listing_deadline_, load_deadline_.value_or(start_time_ + kMaxLoadDuration));
 }
@@ -222,7 +231,7 @@ void MirroredStore::deliver_when_protected(Revision revision, Result<T> result, 
   if (is_protected(revision)) return callback(std::move(result));
   // Callbacks are copied, and a listing can be large.
   protect_revision(revision, true,
-                   [=, this, held = std::make_shared<Result<T>>(std::move(result))](const Result<void>& protection) {
+                   [=, this, held = std::make_shared<Result<T>>(std::move(result))](const auto& protection) {
                      if (protection) return callback(std::move(*held));
                      if (retry_count == 0 || slow_mirrors_.empty()) return callback(protection.error());
                      deliver_when_protected(revision, std::move(*held), callback, retry_count - 1);

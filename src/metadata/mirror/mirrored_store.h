@@ -22,6 +22,10 @@ class MirroredStore final : public MetadataStore {
   // The references must outlive the store.
   MirroredStore(Runtime& runtime, RpcServer& server, MetadataStore& store, NodeRecord self);
 
+  // Establishes anew that every value that this store has reported is protected, and starts a further mirror if one has
+  // left. Yields the nodes whose mirrors have answered.
+  void confirm_mirrors(const Callback<std::vector<IncarnationId>>& callback);
+
   ClusterVersion get_cluster_version() const override { return store_.get_cluster_version(); }
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
   void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override;
@@ -35,7 +39,8 @@ class MirroredStore final : public MetadataStore {
   struct Round;
 
   bool is_protected(Revision revision) const { return revision <= protected_revision_; }
-  void protect_revision(Revision revision, bool is_urgent, const Callback<void>& callback);
+  // Yields the nodes whose mirrors have `revision`.
+  void protect_revision(Revision revision, bool is_urgent, const Callback<std::vector<IncarnationId>>& callback);
   // Starts at `candidate_offset_`, and wraps around.
   std::vector<std::reference_wrapper<const NodeRecord>> list_other_nodes(NodeRole role) const;
   std::vector<const NodeRecord*> list_mirror_candidates(FailureDomain domain) const;

@@ -158,6 +158,37 @@ TEST_F(NodeLifecycleTest, NodeIsNotLiveIfAnotherOneAnswersAtItsAddress) {
   expect_working_story();
 }
 
+TEST_F(NodeLifecycleTest, NodeThatAnotherCoordinatorReachesCannotBeDeclaredLost) {
+  start_cluster(4, 2);
+  simulator_.get_network().cut_link("operator", "coordinator-1");
+  simulator_.get_network().cut_link("coordinator-0", "keeper-0");
+  simulator_.run_for(10s);
+  EXPECT_THAT(change_node("keeper-0", NodeChange::kRemoveLost), FailsWith(ErrorCode::kUnavailable));
+  stop_node("keeper-0");
+  EXPECT_THAT(change_node("keeper-0", NodeChange::kRemoveLost), Succeeds());
+}
+
+// The coordinator's mirror is alone on its machine once the merger that had the second one has left.
+TEST_F(NodeLifecycleTest, ClusterIsHealthyOnlyWithASecondMirror) {
+  scenario_.merger_count = 3;
+  scenario_.has_archive = true;
+  start_cluster(3);
+  simulator_.run_for(5s);
+  const auto has_mirror = [](simulation::Host& host) {
+    return host.role != NodeRole::kCoordinator && host.process->is_alive() &&
+           std::ranges::any_of(host.machine.get_disk().take_snapshot().files,
+                               [](const auto& file) { return file.first.starts_with("/data/metadata/"); });
+  };
+  ASSERT_EQ(std::ranges::count_if(cluster_->get_hosts(), has_mirror), 1);
+  const std::string holder = std::ranges::find_if(cluster_->get_hosts(), has_mirror)->get_name();
+  ASSERT_THAT(change_node(holder, NodeChange::kDrain), Succeeds());
+  simulator_.run_for(10s);
+  ASSERT_THAT(change_node(holder, NodeChange::kRemove), Succeeds());
+  stop_node(holder);
+  for (int attempt = 0; !call_coordinator(GetClusterStatusRequest{})->is_healthy(); ++attempt) ASSERT_LT(attempt, 1000);
+  EXPECT_TRUE(std::ranges::any_of(cluster_->get_hosts(), has_mirror));
+}
+
 class DrainedMergerTest : public ClusterFixture {
  protected:
   void SetUp() override {

@@ -97,9 +97,46 @@ TEST_F(ZoneChecksTest, RefusesADrainThatLeavesTheKeepersInOneZone) {
   const Result<void> refusal = validate_remaining_machines(get_view(), keeper);
   ASSERT_FALSE(refusal);
   EXPECT_THAT(refusal.error().message, HasSubstr("all live and active keepers in zone \"a\""));
-  // With two registered zones, the failure domain is the machine.
   get_view().nodes.erase("keeper-2");
-  EXPECT_TRUE(validate_remaining_machines(get_view(), keeper));
+  EXPECT_FALSE(validate_remaining_machines(get_view(), keeper));
+}
+
+TEST_F(ZoneChecksTest, AllowsADrainOfTheSecondZoneIfThereNeverWereThree) {
+  start_zones("aba");
+  EXPECT_TRUE(validate_remaining_machines(get_view(), get_keeper(1).status.node));
+}
+
+TEST_F(ZoneChecksTest, KeepsTheZoneAsFailureDomainUntilNoKeeperHasOne) {
+  const auto expect_failure_domain = [this](FailureDomain expected) {
+    apply_all_plans();
+    for (const auto& [id, partition] : get_view().partitions) EXPECT_EQ(partition.failure_domain, expected);
+  };
+  start_zones("abcabc");
+  for (const int index : {2, 5}) get_view().nodes.erase(get_name(index));
+  expect_failure_domain(FailureDomain::kZone);
+  expect_problem("would stop appends");
+  add_keeper(6);
+  expect_failure_domain(FailureDomain::kZone);
+  for (const int index : {0, 1, 3, 4}) add_keeper(index);
+  expect_failure_domain(FailureDomain::kMachine);
+}
+
+TEST_F(ZoneChecksTest, RefusesADrainThatLeavesTheMergersInOneZoneWithoutAnArchive) {
+  start_zones("abc");
+  NodeStatus* merger = nullptr;
+  for (const char* zone : {"a", "a", "b"}) {
+    merger = &add_node(NodeRole::kMerger, zone);
+    merger->is_live = true;
+    merger->node.machine = merger->node.name;
+  }
+  const Result<void> refusal = validate_remaining_machines(get_view(), merger->node);
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, HasSubstr("all live and active mergers in zone \"a\""));
+  merger->is_live = false;
+  EXPECT_THAT(list_machine_problems(get_view()), ElementsAre(HasSubstr("merging needs mergers in two zones")));
+  get_view().nodes.at("node-3").merger_status.has_archive = true;
+  EXPECT_TRUE(validate_remaining_machines(get_view(), merger->node));
+  EXPECT_THAT(list_machine_problems(get_view()), testing::IsEmpty());
 }
 
 TEST_F(ZoneChecksTest, AssumesTheWorstOfEtcdMembersWhoseZoneIsUnknown) {

@@ -333,6 +333,70 @@ TEST_F(ZoneTest, ClusterMovesItsCopiesOnceItsNodesHaveZones) {
   expect_every_event();
 }
 
+TEST_F(ZoneTest, OneZoneAcknowledgesNothingAfterTheRemovalOfALostOne) {
+  start_zones(3);
+  for (int index = 0; index < kStoryCount; ++index) ASSERT_THAT(append_event(get_story(index), "first"), Succeeds());
+  destroy_zone("zone-2", 1000h);
+  simulator_.run_for(5s);
+  for (const Host* host : list_hosts("zone-2"))
+    ASSERT_THAT(change_node(host->get_name(), NodeChange::kRemoveLost), Succeeds());
+  simulator_.run_for(20s);
+  for (int index = 0; index < kStoryCount; ++index) ASSERT_THAT(append_event(get_story(index), "second"), Succeeds());
+  for (Host* host : list_hosts("zone-1")) host->process->pause();
+  for (int index = 0; index < kStoryCount; ++index) EXPECT_FALSE(append_event(get_story(index), "third"));
+}
+
+TEST_F(ZoneTest, KeeperThatReturnsInAnotherZoneLowersNoFailureDomain) {
+  start_zones(3);
+  ASSERT_THAT(append_event(get_story(0), "first"), Succeeds());
+  destroy_zone("zone-2", 5s);
+  for (Host* host : list_hosts("zone-2")) host->zone = "zone-0";
+  simulator_.run_for(1min);
+  expect_members_in_distinct_zones();
+  EXPECT_THAT(append_event(get_story(0), "second"), Succeeds());
+  EXPECT_THAT(call_coordinator(GetClusterStatusRequest{})->problems,
+              testing::Each(testing::Not(testing::StartsWith("partition"))));
+}
+
+// The parameter shifts the new merger's start against the timers of the others.
+class SecondMergerZoneTest : public ZoneTest, public testing::WithParamInterface<int> {};
+
+TEST_P(SecondMergerZoneTest, ReportsTheZoneOnlyOnceTheMergedFilesHaveMoved) {
+  scenario_.zone_count = 3;
+  start_cluster(3, 3);
+  for (int index = 0; index < 2; ++index) cluster_->start_host(NodeRole::kMerger, nullptr, "zone-0");
+  ASSERT_THAT(append_event(get_story(0), "first"), Succeeds());
+  simulator_.run_for(1min + GetParam() * 170ms);
+  for (const std::string name : {"merger-0", "merger-1"}) simulator_.get_metadata().suspend_watches(name);
+  cluster_->start_host(NodeRole::kMerger, nullptr, "zone-1");
+  for (int attempt = 0; call_coordinator(GetClusterStatusRequest{})->tolerated_failure != "zone"; ++attempt)
+    ASSERT_LT(attempt, 10'000);
+  simulator_.get_metadata().resume_watches();
+  destroy_zone("zone-0", 0s);
+  simulator_.run_for(10s);
+  expect_operation_ids(get_story(0), {"first"});
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, SecondMergerZoneTest, testing::Range(0, 3));
+
+// The first two keepers by name, on which each drain also relies, are in one zone.
+TEST_F(ZoneTest, ConcurrentDrainsDoNotCountOnEachOthersZone) {
+  scenario_.zone_count = 3;
+  start_cluster(3, 3);
+  for (int index = 0; index < 2; ++index)
+    cluster_->start_host(NodeRole::kKeeper, nullptr, fmt::format("zone-{}", index + 1));
+  for (const std::string name : {"keeper-1", "keeper-2"}) {
+    cluster_->get_host(name).zone = "zone-0";
+    stop_node(name, 0s);
+    simulator_.run_for(10s);
+  }
+  ASSERT_TRUE(wait_for_tolerance("zone"));
+  simulator_.get_metadata().get_faults().transaction_delay = 300ms;
+  for (const std::string name : {"keeper-3", "keeper-4"}) send_request(0, ChangeNodeRequest{name, NodeChange::kDrain});
+  simulator_.run_for(20s);
+  EXPECT_EQ(simulator_.get_metadata().list_keys(std::string(kNodeStatePrefix)).entries.size(), 1);
+}
+
 // A change of epoch needs several syncs in sequence. See journal/bugs/upgrade-delays-events.md.
 TEST_F(ZoneTest, KnownIssueGracefulStopDelaysNoEventBy300MsWhileAllDisksAreSlow) {
   start_zones(3);
