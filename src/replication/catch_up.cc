@@ -91,7 +91,7 @@ void CatchUp::fetch_missing_entries() {
   const LogIndex first_index = store.find_first_missing();
   if (std::exchange(missing_index_, first_index) != first_index) sources_without_entry_.clear();
   is_entry_missing_ =
-      first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.is_damaged(first_index);
+      first_index <= std::max(state_.catch_up_index, state_.applied_index) || store.needs_repair(first_index);
   if (!is_entry_missing_) {
     used_reserve_bytes_ = 0;
     unchecked_bytes_ = 0;
@@ -197,6 +197,8 @@ Result<void> CatchUp::check_recoverable() const {
   const auto lacks_entry = [this](const NodeEndpoint& source) { return sources_without_entry_.contains(source.name); };
   if (!is_entry_missing_ || state_.key.get_record().epochs.empty() || !std::ranges::all_of(list_sources(), lacks_entry))
     return {};
+  // This keeper's own copy may be intact, or may have been read since the last fetch.
+  if (state_.store.is_unreadable(missing_index_) || state_.store.find_first_missing() != missing_index_) return {};
   return make_error(ErrorCode::kDataLoss, "no keeper has an intact copy of entry {} of partition {}", missing_index_,
                     state_.partition);
 }

@@ -33,7 +33,8 @@ class CatchUp {
   void add_source(const NodeEndpoint& node);
 
   bool is_entry_missing() const { return is_entry_missing_; }
-  // Returns kDataLoss if every other holder has answered that it lacks the next missing entry.
+  // Returns kDataLoss if every other holder has answered that it lacks the next missing entry, unless this keeper's
+  // copy is only unreadable.
   Result<void> check_recoverable() const;
 
  private:

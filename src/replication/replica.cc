@@ -95,6 +95,7 @@ void Replica::stop_leading() {
 void Replica::apply_committed_entries() {
   if (is_reading_) return;
   const LogIndex first_index = std::max(state_.applied_index + 1, state_.store.get_first_needed_index());
+  if (state_.store.is_unreadable(first_index)) return;  // Its repair schedules an update.
   if (const auto entries = state_.store.find_cached_entries(Epoch(), first_index, kMaxLogIndex))
     return apply_entries(*entries);
   is_reading_ = true;
@@ -152,6 +153,7 @@ void Replica::run_maintenance() {
   if (held_index != state_.durable_index) {
     state_.context.wal.wait_for_sync(scope_.bind([this, held_index] { state_.durable_index = held_index; }));
   }
+  state_.store.retry_unreadable_entries(state_.schedule_update);
   compaction_.run_maintenance();
   commit_mark_writer_.write_mark_if_due();
   // No assignment announces that a loss was accepted or repaired.

@@ -25,8 +25,8 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     node.health->add_asynchronous_check(
         [this](const HealthChecks::ProblemsCallback& callback) { check_wal(callback); });
     context_.wal.recover_records(
-        [this](const WalRecord& record, WalLocation location) {
-          get_replica(record.partition).get_state().store.recover_record(record, std::move(location));
+        [this](const WalRecord& record, WalLocation location, std::string_view payload) {
+          get_replica(record.partition).get_state().store.recover_record(record, std::move(location), payload);
         },
         [this] { start_serving(); });
   }
@@ -76,11 +76,13 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     for (auto& [partition, replica] : replicas_) {
       if (const Leader* leader = replica.find_leader()) leader->report_slow_members(problems);
       ReplicaState& state = replica.get_state();
+      if (const Result<void> readable = state.store.check_disk_reads(); !readable)
+        problems.push_back(readable.error().message);
       const EpochRecord& epoch = get_active_epoch(state.key.get_record());
       if (find_member(epoch, state.get_node_name()) == nullptr) continue;
       const LogIndex missing_index = state.store.find_first_missing();
       if (!state.is_member() || state.durable_index < epoch.base_index || missing_index <= state.applied_index ||
-          state.store.is_damaged(missing_index))
+          state.store.needs_repair(missing_index))
         problems.push_back(fmt::format("is restoring its copy of partition {}", partition));
     }
   }

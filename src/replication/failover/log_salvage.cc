@@ -43,7 +43,7 @@ void LogSalvage::handle_entries(const Result<std::vector<LogEntry>>& entries) {
     state_.schedule_update();
     return state_.context.wal.wait_for_sync(scope_.bind([this] { read_next_entries(); }));
   }
-  if (state_.store.is_damaged(next_source_index_) && catch_up_.check_recoverable())
+  if (state_.store.needs_repair(next_source_index_) && catch_up_.check_recoverable())
     return finish_copy(make_error(ErrorCode::kUnavailable, "a peer may have entry {}", next_source_index_));
   for (const LogEntry& entry : uncommitted_entries_) {
     if (entry.index == next_source_index_) copy_entry(entry);

@@ -17,6 +17,15 @@ std::vector<BlockBoundary> list_blocks(const EntryContent& content) {
   return *list_block_boundaries(content.compressed_payload.view(), kMaxEntryBytes);
 }
 
+// Requires that `stored_bytes` have passed their checksum. Also sets entry.blocks.
+EntryContent decode_stored_entry(StoredEntry& entry, const SharedBytes& stored_bytes) {
+  auto content = decode_entry_content(stored_bytes, entry.record.type == WalRecordType::kSnapshotEntry,
+                                      entry.record.encoding == WalEncoding::kCompressedBlocks);
+  STORYLOG_CHECK(content, "entry {} passed its checksum: {}", entry.record.index, content.error());
+  entry.blocks = list_blocks(*content);
+  return std::move(*content);
+}
+
 size_t sum_sizes(const std::vector<PayloadRange>& payload_ranges) {
   size_t size_bytes = 0;
   for (const PayloadRange& payload_range : payload_ranges) size_bytes += payload_range.size;
@@ -63,20 +72,20 @@ WalRange locate_payload_range(const WalLocation& location, const std::vector<Blo
 struct EntryStore::DiskRead {
   std::string output;
   std::vector<WalRange> ranges;
-  std::vector<LogIndex> range_indexes;
+  std::vector<EntryPointer> range_entries;
 
-  void add_range(LogIndex index, WalRange range) {
+  void add_range(EntryPointer entry, WalRange range) {
     range.output_offset = output.size();
     output.append(range.size, '\0');
     ranges.push_back(std::move(range));
-    range_indexes.push_back(index);
+    range_entries.push_back(std::move(entry));
   }
 };
 
 EntryStore::EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, WorkerPool& readers)
     : partition_(partition), wal_(wal), cache_(cache), readers_(readers) {}
 
-void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
+void EntryStore::recover_record(const WalRecord& record, WalLocation location, std::string_view payload) {
   if (record.type == WalRecordType::kTrim) {
     if (record.index < trim_index_) return;
     // No entry may record that the snapshot committed, and the log cannot be applied from an earlier index.
@@ -85,9 +94,19 @@ void EntryStore::recover_record(const WalRecord& record, WalLocation location) {
     trim_record_ = std::move(location);
     return;
   }
-  insert_entry(
-      std::make_shared<StoredEntry>(StoredEntry{.record = record, .location = std::move(location), .is_synced = true}));
-  if (record.epoch) commit_entries(record.epoch, record.commit_index);
+  const auto entry =
+      std::make_shared<StoredEntry>(StoredEntry{.record = record, .location = std::move(location), .is_synced = true});
+  insert_entry(entry);
+  if (!record.epoch) return;
+  entry->content = decode_stored_entry(*entry, SharedBytes(std::string(payload)));
+  if (record.commit_index > 0) release_recovered_contents(record.epoch, record.commit_index);
+  commit_entries(record.epoch, record.commit_index);
+}
+
+// A commit shows that `epoch` was activated, so no failover carries over the entries of an earlier one.
+void EntryStore::release_recovered_contents(Epoch epoch, LogIndex commit_index) {
+  auto iterator = std::make_reverse_iterator(uncommitted_.upper_bound({epoch, commit_index}));
+  for (; iterator != uncommitted_.rend() && iterator->second->content; ++iterator) iterator->second->content.reset();
 }
 
 WalRecord EntryStore::make_entry_record(Epoch epoch, const LogEntry& entry) const {
@@ -143,6 +162,7 @@ void EntryStore::insert_committed(const EntryPointer& entry) {
     entry->is_replacement = true;
   }
   damaged_indexes_.erase(index);
+  unreadable_indexes_.erase(index);
   superseded_indexes_.erase(index);
   cache_.offer_entry(entry);
 }
@@ -245,7 +265,7 @@ std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex
     entries.push_back(std::move(committed_.extract(committed_.begin()).mapped()));
     committed_payload_bytes_ -= entries.back()->record.payload_size;
   }
-  for (auto* indexes : {&damaged_indexes_, &superseded_indexes_})
+  for (auto* indexes : {&damaged_indexes_, &unreadable_indexes_, &superseded_indexes_})
     indexes->erase(indexes->begin(), indexes->lower_bound(index));
   raise_first_needed_index(index);
   return entries;
@@ -279,15 +299,14 @@ bool EntryStore::may_have_lost_entries(const EpochRecord& epoch, LogIndex log_en
   }
   const EntryPointer last_entry = find_entry(epoch.number, log_end);
   const bool is_original_copy = last_entry && last_entry->record.epoch == epoch.number;
-  return epoch.number == damaged_epoch_ ||
-         wal_.has_corruption_after(writer, is_original_copy ? last_entry->location : WalLocation());
+  return wal_.has_corruption_after(writer, is_original_copy ? last_entry->location : WalLocation());
 }
 
 LogIndex EntryStore::find_first_missing() {
   first_absent_index_ = std::max(first_absent_index_, first_needed_index_);
   while (committed_.contains(first_absent_index_)) ++first_absent_index_;
   LogIndex index = first_absent_index_;
-  for (const auto* indexes : {&damaged_indexes_, &superseded_indexes_}) {
+  for (const auto* indexes : {&damaged_indexes_, &unreadable_indexes_, &superseded_indexes_}) {
     const auto iterator = indexes->lower_bound(first_needed_index_);
     if (iterator != indexes->end()) index = std::min(index, *iterator);
   }
@@ -307,9 +326,12 @@ std::vector<EntryStore::EntryPointer> EntryStore::list_entries(Epoch epoch, LogI
   for (LogIndex index = first_index;
        index <= last_index && size_bytes < kMaxReadBytes && entries.size() < kMaxReadEntryCount; ++index) {
     EntryPointer entry = find_entry(epoch, index);
-    if (!entry || (entry->is_committed && is_damaged(index))) break;
+    if (!entry || (entry->is_committed && damaged_indexes_.contains(index))) break;
+    // An unreadable entry is read alone, so that a bad sector fails no other.
+    if (is_unreadable(index) && !entries.empty()) break;
     size_bytes += estimate_content_bytes(*entry);
     entries.push_back(std::move(entry));
+    if (is_unreadable(index)) break;
   }
   return entries;
 }
@@ -336,7 +358,7 @@ void EntryStore::read_entries(Epoch epoch, LogIndex first_index, LogIndex last_i
     STORYLOG_CHECK(entry->is_synced, "entry {} left the cache before it was synced", record.index);
     evicted_entries.push_back(entry);
     const PayloadRange payload{record.index, 0, record.payload_size, static_cast<uint32_t>(record.payload_checksum)};
-    read.add_range(record.index, locate_payload_range(entry->location, {}, payload));
+    read.add_range(entry, locate_payload_range(entry->location, {}, payload));
   }
   auto decode_output = [first_index, evicted_entries = std::move(evicted_entries), entries = std::move(entries),
                         callback = std::move(callback)](Result<std::string> output) mutable {
@@ -344,17 +366,13 @@ void EntryStore::read_entries(Epoch epoch, LogIndex first_index, LogIndex last_i
     SharedBytes remaining(std::move(*output));
     for (const EntryPointer& entry : evicted_entries) {
       const WalRecord& record = entry->record;
-      auto content =
-          decode_entry_content(remaining.substr(0, record.payload_size), record.type == WalRecordType::kSnapshotEntry,
-                               record.encoding == WalEncoding::kCompressedBlocks);
-      STORYLOG_CHECK(content, "entry {} passed its checksum: {}", record.index, content.error());
-      entry->blocks = list_blocks(*content);
-      entries[record.index - first_index].content = std::move(*content);
+      entries[record.index - first_index].content =
+          decode_stored_entry(*entry, remaining.substr(0, record.payload_size));
       remaining = remaining.substr(record.payload_size);
     }
     callback(std::move(entries));
   };
-  read_from_disk(epoch, std::move(read), std::move(decode_output));
+  read_from_disk(std::move(read), std::move(decode_output));
 }
 
 std::optional<std::string> EntryStore::find_cached_payload_ranges(
@@ -374,10 +392,9 @@ std::optional<std::string> EntryStore::find_cached_payload_ranges(
 void EntryStore::read_payload_ranges(const std::vector<PayloadRange>& payload_ranges, Callback<std::string> callback) {
   DiskRead read;
   read.output.reserve(sum_sizes(payload_ranges));
-  const StoredEntry* entry = nullptr;
+  EntryPointer entry;
   for (const PayloadRange& payload_range : payload_ranges) {
-    if (entry == nullptr || entry->record.index != payload_range.index)
-      entry = committed_.at(payload_range.index).get();
+    if (entry == nullptr || entry->record.index != payload_range.index) entry = committed_.at(payload_range.index);
     if (is_range_erased(*entry, payload_range)) {
       const Error error = make_error(ErrorCode::kUnavailable, "the events of entry {} of partition {} are published",
                                      payload_range.index, partition_);
@@ -386,35 +403,60 @@ void EntryStore::read_payload_ranges(const std::vector<PayloadRange>& payload_ra
     if (entry->content) {
       read.output.append(entry->content->payload.view().substr(payload_range.offset, payload_range.size));
     } else {
-      read.add_range(payload_range.index, locate_payload_range(entry->location, entry->blocks, payload_range));
+      read.add_range(entry, locate_payload_range(entry->location, entry->blocks, payload_range));
     }
   }
-  read_from_disk(Epoch(), std::move(read), std::move(callback));
+  read_from_disk(std::move(read), std::move(callback));
 }
 
-void EntryStore::read_from_disk(Epoch epoch, DiskRead read, Callback<std::string> callback) {
+void EntryStore::read_from_disk(DiskRead read, Callback<std::string> callback) {
+  std::vector<EntryPointer> entries = std::move(read.range_entries);  // The worker thread must not release them.
   const auto shared_read = std::make_shared<DiskRead>(std::move(read));
-  readers_.compute_result(
-      [shared_read] { return read_wal_ranges(shared_read->ranges, shared_read->output); },
-      scope_.bind([this, epoch, shared_read, callback = std::move(callback)](const std::vector<size_t>& failed_ranges) {
-        if (failed_ranges.empty()) return callback(std::move(shared_read->output));
-        for (const size_t range : failed_ranges) mark_damaged(epoch, shared_read->range_indexes[range]);
-        callback(make_error(ErrorCode::kUnavailable,
-                            "entry {} of partition {} is damaged on this keeper and is being repaired",
-                            shared_read->range_indexes[failed_ranges.front()], partition_));
-      }));
+  auto on_read = [this, shared_read, entries = std::move(entries),
+                  callback = std::move(callback)](const std::vector<WalRangeFailure>& failures) {
+    if (failures.empty()) return callback(std::move(shared_read->output));
+    for (const auto& [range_index, error] : failures) mark_for_repair(*entries[range_index], error);
+    callback(make_error(ErrorCode::kUnavailable, "entry {} of partition {} is being repaired on this keeper: {}",
+                        entries[failures.front().range_index]->record.index, partition_,
+                        failures.front().error.message));
+  };
+  readers_.compute_result([shared_read] { return read_wal_ranges(shared_read->ranges, shared_read->output); },
+                          scope_.bind(std::move(on_read)));
 }
 
-void EntryStore::mark_damaged(Epoch epoch, LogIndex index) {
+void EntryStore::mark_for_repair(const StoredEntry& entry, const Error& error) {
   STORYLOG_COVER("replication.damaged_entry");
-  // Only recovered uncommitted entries lack their content, so this never shortens a continuous member's log.
-  const auto iterator = uncommitted_.find({epoch, index});
-  if (iterator != uncommitted_.end() && !iterator->second->content) {
-    erase_uncommitted(iterator);
-    damaged_epoch_ = epoch;
-  } else if (committed_.contains(index) && damaged_indexes_.insert(index).second) {
-    STORYLOG_LOG(kError, "partition={} index={} is unreadable or fails its checksum", partition_, index);
+  const LogIndex index = entry.record.index;
+  // Another copy may have replaced it during the read. An uncommitted one belongs to an epoch that has ended.
+  if (find_entry(Epoch(), index).get() != &entry) return;
+  if (error.code == ErrorCode::kDataLoss) {
+    unreadable_indexes_.erase(index);
+    if (damaged_indexes_.insert(index).second)
+      STORYLOG_LOG(kError, "partition={} index={} is damaged: {}", partition_, index, error.message);
+  } else if (!damaged_indexes_.contains(index)) {
+    if (unreadable_indexes_.empty())
+      STORYLOG_LOG(kError, "partition={} index={} is unreadable: {}", partition_, index, error.message);
+    unreadable_indexes_.insert(index);
+    last_read_error_ = error.message;
   }
+}
+
+Result<void> EntryStore::check_disk_reads() const {
+  if (unreadable_indexes_.empty()) return {};
+  return make_error(ErrorCode::kUnavailable, "cannot read entry {} of partition {}: {}", *unreadable_indexes_.begin(),
+                    partition_, last_read_error_);
+}
+
+void EntryStore::retry_unreadable_entries(const Task& on_read) {
+  if (unreadable_indexes_.empty() || std::exchange(is_retrying_read_, true)) return;
+  const LogIndex index = *unreadable_indexes_.begin();
+  read_entries(Epoch(), index, index, [this, index, on_read](const Result<std::vector<LogEntry>>& entries) {
+    is_retrying_read_ = false;
+    if (!entries) return;
+    unreadable_indexes_.erase(index);
+    on_read();
+    retry_unreadable_entries(on_read);
+  });
 }
 
 }  // namespace storylog

@@ -21,11 +21,14 @@ constexpr LogIndex kMaxLogIndex = std::numeric_limits<LogIndex>::max();
 //
 // A committed entry is identified by its index alone. An uncommitted entry belongs to an epoch, and counts only in
 // that epoch. Either set may have gaps, after disk damage or while the replica catches up.
+//
+// An I/O error makes an entry unreadable, not absent: its bytes may be intact, so it never counts as lost.
+// The uncommitted entries of the active epoch are in memory, also after a restart, so a carry-over reads no disk.
 class EntryStore {
  public:
   EntryStore(PartitionId partition, Wal& wal, EntryCache& cache, WorkerPool& readers);
 
-  void recover_record(const WalRecord& record, WalLocation location);
+  void recover_record(const WalRecord& record, WalLocation location, std::string_view payload);
 
   // Appends `entry` to the WAL. An `epoch` of zero means that the entry is known to be committed.
   void add_entry(Epoch epoch, const LogEntry& entry);
@@ -62,7 +65,14 @@ class EntryStore {
   bool may_have_lost_entries(const EpochRecord& epoch, LogIndex log_end, IncarnationId writer) const;
   // Returns the lowest needed index whose committed entry is absent or must be copied again.
   LogIndex find_first_missing();
-  bool is_damaged(LogIndex index) const { return damaged_indexes_.contains(index); }
+  // Returns whether the committed entry fails its checksum or is unreadable.
+  bool needs_repair(LogIndex index) const { return damaged_indexes_.contains(index) || is_unreadable(index); }
+  bool is_unreadable(LogIndex index) const { return unreadable_indexes_.contains(index); }
+  // Returns the last I/O error while any entry is unreadable.
+  Result<void> check_disk_reads() const;
+  // Reads the unreadable entries again until one fails, and calls `on_read` for each of the others. Has no effect while
+  // an earlier call is in progress.
+  void retry_unreadable_entries(const Task& on_read);
   size_t get_backlog_bytes() const { return std::max(unsynced_bytes_, uncommitted_bytes_); }
   // Returns the size of the committed entries' WAL records.
   uint64_t get_committed_bytes() const { return committed_payload_bytes_ + committed_.size() * kWalRecordHeaderBytes; }
@@ -71,7 +81,8 @@ class EntryStore {
   // The prefix is empty if the first entry is absent. Returns nullopt if the prefix needs a disk read.
   std::optional<std::vector<LogEntry>> find_cached_entries(Epoch epoch, LogIndex first_index,
                                                            LogIndex last_index) const;
-  // Yields that prefix from memory and disk. A checksum failure marks the entry as missing, and is kUnavailable.
+  // Yields that prefix from memory and disk. A failure is kUnavailable, and marks the entry for repair. After a
+  // checksum failure, it counts as absent.
   void read_entries(Epoch epoch, LogIndex first_index, LogIndex last_index, Callback<std::vector<LogEntry>> callback);
   // The same two for parts of committed entries. A range that a compaction has erased is kUnavailable.
   std::optional<std::string> find_cached_payload_ranges(const std::vector<PayloadRange>& payload_ranges) const;
@@ -85,14 +96,15 @@ class EntryStore {
 
   WalRecord make_entry_record(Epoch epoch, const LogEntry& entry) const;
   WalRecord make_trim_record(Epoch epoch, LogIndex snapshot_index) const;
+  void release_recovered_contents(Epoch epoch, LogIndex commit_index);
   void insert_entry(const EntryPointer& entry);
   void insert_committed(const EntryPointer& entry);
   UncommittedEntries::iterator erase_uncommitted(UncommittedEntries::iterator iterator);
   std::vector<EntryPointer> extract_entries_below(LogIndex index);
   EntryPointer find_entry(Epoch epoch, LogIndex index) const;
   std::vector<EntryPointer> list_entries(Epoch epoch, LogIndex first_index, LogIndex last_index) const;
-  void read_from_disk(Epoch epoch, DiskRead read, Callback<std::string> callback);
-  void mark_damaged(Epoch epoch, LogIndex index);
+  void read_from_disk(DiskRead read, Callback<std::string> callback);
+  void mark_for_repair(const StoredEntry& entry, const Error& error);
 
   const PartitionId partition_;
   Wal& wal_;
@@ -102,7 +114,9 @@ class EntryStore {
   UncommittedEntries uncommitted_;
   std::map<Epoch, LogIndex> commit_indexes_;
   std::set<LogIndex> damaged_indexes_;
-  Epoch damaged_epoch_;  // Of the last uncommitted entry that was unreadable.
+  std::set<LogIndex> unreadable_indexes_;
+  std::string last_read_error_;
+  bool is_retrying_read_ = false;
   // Committed entries whose WAL record names an epoch that was sealed below them, so recovery might discard it.
   std::set<LogIndex> superseded_indexes_;
   LogIndex trim_index_ = 1;

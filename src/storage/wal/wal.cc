@@ -14,19 +14,19 @@ constexpr Duration kDiskFullRetryDelay = 100ms;
 constexpr Duration kPeakInterval = 1s;
 
 struct RecoveredFile : WalFileScan {
-  uint64_t size_bytes = 0;
+  SharedBytes content;
 };
 
 // Runs on the writer thread, so it must not write wal_file.size_bytes, which the event loop reads at any time.
 Result<RecoveredFile> open_and_scan(FileSystem& file_system, WalFile& wal_file, ClusterId cluster) {
   auto file = file_system.open_file(wal_file.path, OpenMode::kReadWrite);
   if (!file) return file.error();
-  const auto content = read_durable_content(**file);
+  auto content = read_durable_content(**file);
   if (!content) return content.error();
   wal_file.file = *file;
   auto scan = scan_wal_file(*content, compute_wal_file_salt(cluster, wal_file.number));
   if (!scan) return scan.error();
-  return RecoveredFile{std::move(*scan), content->size()};
+  return RecoveredFile{std::move(*scan), SharedBytes(std::move(*content))};
 }
 
 }  // namespace
@@ -69,7 +69,7 @@ void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recov
         if (!scan)
           return runtime_.terminate_process(
               make_error(scan.error().code, "cannot recover {}: {}", file->path, scan.error().message));
-        file->size_bytes = scan->size_bytes;
+        file->size_bytes = scan->content.size();
         if (scan->invalid_bytes > 0) {
           STORYLOG_COVER("wal.invalid_bytes");
           STORYLOG_LOG(kWarning, "ignored {} torn or corrupted bytes in {}", scan->invalid_bytes, file->path);
@@ -80,7 +80,8 @@ void Wal::recover_file(size_t file_index, RecordHandler on_record, Task on_recov
         }
         for (const ScannedWalRecord& scanned : scan->records) {
           progress_.add_recovered_record(scanned.record, scanned.payload_offset > scan->torn_offset);
-          on_record(scanned.record, {file, scanned.payload_offset});
+          on_record(scanned.record, {file, scanned.payload_offset},
+                    scan->content.view().substr(scanned.payload_offset, scanned.record.payload_size));
         }
         recover_file(file_index + 1, on_record, on_recovered);
       });

@@ -27,7 +27,8 @@ struct WalLocation {
 // written and synced together. A full disk delays syncs; any other write or sync error ends the process.
 class Wal {
  public:
-  using RecordHandler = std::function<void(const WalRecord&, WalLocation)>;
+  // `payload` is valid during the call.
+  using RecordHandler = std::function<void(const WalRecord&, WalLocation, std::string_view payload)>;
 
   struct RecordWithPayload {
     WalRecord record;

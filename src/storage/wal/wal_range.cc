@@ -9,7 +9,6 @@ namespace {
 
 constexpr uint64_t kMaxGapBytes = 8 * kKiB;
 constexpr uint64_t kMaxReadBytes = 256 * kKiB;
-constexpr int kMaxReadAttemptCount = 3;
 constexpr uint32_t kMaxContentBytes = 32 * kMiB;
 
 uint64_t get_end_offset(const WalRange& range) { return range.file_offset + range.stored_size; }
@@ -25,14 +24,6 @@ size_t find_group_end(std::span<const WalRange> ranges, size_t first_index) {
     if (offset > get_end_offset(previous) + kMaxGapBytes || offset > first.file_offset + kMaxReadBytes) break;
   }
   return index;
-}
-
-// A failed range counts as damaged until a peer supplies it, so a transient error must not fail the only copy.
-bool read_with_retries(File& file, uint64_t offset, std::string& buffer) {
-  for (int attempt = 0; attempt < kMaxReadAttemptCount; ++attempt) {
-    if (file.read(offset, buffer)) return true;
-  }
-  return false;
 }
 
 // Decompresses blocks once for consecutive ranges that lie in the same ones.
@@ -56,24 +47,27 @@ class ContentDecoder {
 
 }  // namespace
 
-std::vector<size_t> read_wal_ranges(std::span<const WalRange> ranges, std::string& output) {
-  std::vector<size_t> failed_indexes;
+std::vector<WalRangeFailure> read_wal_ranges(std::span<const WalRange> ranges, std::string& output) {
+  std::vector<WalRangeFailure> failures;
   std::string buffer;
   for (size_t index = 0; index < ranges.size();) {
     const size_t group_end = find_group_end(ranges, index);
     const uint64_t start_offset = ranges[index].file_offset;
     buffer.resize(get_end_offset(ranges[group_end - 1]) - start_offset);
-    const bool is_read = read_with_retries(*ranges[index].file, start_offset, buffer);
+    const Result<void> read = ranges[index].file->read(start_offset, buffer);
     for (ContentDecoder decoder; index < group_end; ++index) {
       const WalRange& range = ranges[index];
       const std::string_view bytes = decoder.decode_range(
           range, std::string_view(buffer).substr(range.file_offset - start_offset, range.stored_size));
-      if (!is_read || bytes.size() != range.size || compute_hash32(bytes) != range.checksum)
-        failed_indexes.push_back(index);
+      if (!read) {
+        failures.push_back({index, read.error()});
+      } else if (bytes.size() != range.size || compute_hash32(bytes) != range.checksum) {
+        failures.push_back({index, {ErrorCode::kDataLoss, "it fails its checksum"}});
+      }
       bytes.copy(output.data() + range.output_offset, bytes.size());
     }
   }
-  return failed_indexes;
+  return failures;
 }
 
 }  // namespace storylog

@@ -23,8 +23,13 @@ struct WalRange {
   size_t output_offset = 0;
 };
 
-// Copies each range into `output`, with one read for ranges that are close together. Blocks. Returns the indexes of
-// the ranges that are unreadable or fail their checksum.
-std::vector<size_t> read_wal_ranges(std::span<const WalRange> ranges, std::string& output);
+struct WalRangeFailure {
+  size_t range_index = 0;
+  // kDataLoss if the file is too short or the bytes fail their checksum. Any other code says nothing about the bytes.
+  Error error;
+};
+
+// Copies each range into `output`, with one read for ranges that are close together. Blocks.
+std::vector<WalRangeFailure> read_wal_ranges(std::span<const WalRange> ranges, std::string& output);
 
 }  // namespace storylog

@@ -32,7 +32,7 @@ TEST(LoggedTrimPointsTest, CompactedFilesDoNotHideTheNewestEntries) {
   Simulator simulator;
   SimulatedProcess& process = simulator.get_machine("keeper").start_process();
   Wal& wal = process.emplace<Wal>(process, "/data/wal", kCluster, IncarnationId{1}, kMiB, 30s);
-  wal.recover_records([](const WalRecord&, const WalLocation&) {}, [] {});
+  wal.recover_records([](const WalRecord&, const WalLocation&, std::string_view) {}, [] {});
   simulator.run_for(1s);
   const auto [record, payload] = make_record(Epoch{1}, 2, Timestamp(2s));
   wal.append_record(record, payload);

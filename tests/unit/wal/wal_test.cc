@@ -68,9 +68,9 @@ class WalTest : public testing::Test {
     wal_ = &process_->emplace<Wal>(*process_, "/data/wal", kCluster, IncarnationId{++start_count_}, file_bytes_, 30s);
     locations_.clear();
     bool is_recovered = false;
-    wal_->recover_records(
-        [&](const WalRecord& record, WalLocation location) { locations_[record.index] = std::move(location); },
-        [&] { is_recovered = true; });
+    wal_->recover_records([&](const WalRecord& record, WalLocation location,
+                              std::string_view) { locations_[record.index] = std::move(location); },
+                          [&] { is_recovered = true; });
     ASSERT_TRUE(simulator_.run_until([&] { return is_recovered; }));
   }
 
