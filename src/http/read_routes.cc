@@ -10,6 +10,8 @@ namespace {
 constexpr size_t kMaxQueuedBytes = 64 * kKiB;
 // Below the idle timeouts of proxies, and above the default timeout, whose error thus still has its own status.
 constexpr Duration kHeartbeatInterval = 15s;
+// A follow with a relative start and no batch sends its start as an id after this time.
+constexpr Duration kStartIdDelay = 500ms;
 
 struct JsonLinesFormat {
   static constexpr std::string_view kContentType = kJsonLinesType;
@@ -48,16 +50,22 @@ template <typename Format>
 class ReadHandler final : public RequestHandler {
  public:
   template <typename Options>
-  ReadHandler(ReadThread& thread, Call& call, Options options)
+  ReadHandler(ReadThread& thread, Call& call, const Options& options)
       : response_(call.response),
         thread_(thread),
         definition_{call.client->get_token(),
-                    [source = call.source, options = std::move(options)](Session& session) {
+                    [source = call.source, options](Session& session) {
                       return std::make_unique<RangeReader>(session, std::vector{source}, options);
                     },
                     format_batch},
         heartbeat_timer_(call.get_session().get_runtime().create_timer()),
-        token_monitor_(call, std::bind_front(&ReadHandler::refuse_token, this)) {}
+        token_monitor_(call, std::bind_front(&ReadHandler::refuse_token, this)) {
+    // A client that reconnects without an id would get a later start.
+    if (!Format::kIsEndless || !options.start || !std::holds_alternative<Now>(*options.start)) return;
+    definition_.on_start_cursor = call.scope.bind([this](const std::string& cursor) {
+      schedule_heartbeat(kStartIdDelay, fmt::format(": start\nid: {}\n\n", cursor));
+    });
+  }
   ReadHandler(const ReadHandler&) = delete;
   ReadHandler& operator=(const ReadHandler&) = delete;
   ~ReadHandler() override {
@@ -83,10 +91,11 @@ class ReadHandler final : public RequestHandler {
     return output;
   }
 
-  void schedule_heartbeat() {
-    heartbeat_timer_->start(kHeartbeatInterval, [this] {
+  void schedule_heartbeat(Duration delay = kHeartbeatInterval, std::string text = ": heartbeat\n\n") {
+    heartbeat_timer_->start(delay, [this, text = std::move(text)] {
+      const bool is_idle = !response_.has_started() || response_.get_queued_bytes() == 0;
       if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
-      if (response_.get_queued_bytes() == 0) response_.write_chunk(": heartbeat\n\n");
+      if (is_idle) response_.write_chunk(text);
       schedule_heartbeat();
     });
   }
@@ -150,7 +159,7 @@ RouteResult replay_events(ReadThread& thread, Call& call) {
   call.query.read_value("latest", options.latest);
   if (auto ids = call.query.list_values("operation_id"); !ids.empty()) options.operation_ids = std::move(ids);
   if (const Result<void>& parsed = call.query.get_result(); !parsed) return parsed.error();
-  return std::make_unique<ReadHandler<JsonLinesFormat>>(thread, call, std::move(options));
+  return std::make_unique<ReadHandler<JsonLinesFormat>>(thread, call, options);
 }
 
 RouteResult follow_events(ReadThread& thread, Call& call) {
@@ -162,7 +171,7 @@ RouteResult follow_events(ReadThread& thread, Call& call) {
     options.cursor = last_id;
     options.start.reset();
   }
-  return std::make_unique<ReadHandler<EventStreamFormat>>(thread, call, std::move(options));
+  return std::make_unique<ReadHandler<EventStreamFormat>>(thread, call, options);
 }
 
 }  // namespace

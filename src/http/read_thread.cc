@@ -34,6 +34,12 @@ uint64_t ReadThread::start_read(ReadDefinition definition, Callback<Chunk> on_ch
     if (!client) return post_chunk(read_id, client.error());
     reads_[read_id] = {*client, definition.create_reader((*client)->get_session()), definition.format_batch};
     reads_[read_id].reader->limit_batch_size(kMaxBatchBytes);
+    if (definition.on_start_cursor) {
+      reads_[read_id].reader->set_start_cursor_observer(
+          [this, observer = definition.on_start_cursor](const std::string& cursor) {
+            service_runtime_.post_from_any_thread(std::bind_front(observer, cursor));
+          });
+    }
     read_chunk(read_id);
   });
   return last_read_id_;

@@ -28,6 +28,9 @@ class ReadThread {
     std::string token;
     std::function<std::unique_ptr<RangeReader>(Session&)> create_reader;  // Runs on the read thread.
     std::function<std::string(const EventBatch&)> format_batch;           // Runs on several threads at once.
+    // If set, it gets the cursor of a follow's start, before any chunk. It may run after end_read, and be destroyed on
+    // any thread.
+    std::function<void(const std::string&)> on_start_cursor;
   };
 
   // The last two arguments are those of SessionPool. The service's loop must have ended before the destruction.

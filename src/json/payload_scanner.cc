@@ -172,7 +172,10 @@ class Scanner {
       return object_end;
     }
     const char* value_end = scan_value(value, depth);
-    if (value_end != nullptr) handler_.visit_value(path, source_name, {value, value_end}, is_digit(value_end[-1]));
+    if (value_end == nullptr) return nullptr;
+    // A tab after a string such as "NaN" marks it as a number.
+    const bool has_mark = *value == '"' && peek(value_end) == '\t';
+    handler_.visit_value(path, source_name, {value, value_end + (has_mark ? 1 : 0)}, is_digit(value_end[-1]));
     return value_end;
   }
 

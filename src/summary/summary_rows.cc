@@ -23,6 +23,8 @@ constexpr std::array<std::pair<std::string_view, double FieldExtremes::*>, 4> kE
 using SortKey = std::variant<std::monostate, uint64_t, Timestamp, double, std::string_view>;
 using SortKeyGetter = std::function<SortKey(const SummaryTable&, size_t group_index)>;
 
+SortKey make_text_key(std::string_view text) { return text.empty() ? SortKey() : SortKey(text); }
+
 bool is_grouped_by(const SummaryOptions& options, std::string_view name) {
   return std::ranges::count(options.group_by, name) > 0;
 }
@@ -49,8 +51,8 @@ SortKeyGetter find_sort_key(const SummaryOptions& options, std::string_view name
   if (name == "bucket_start" && options.bucket)
     return [](Table table, size_t index) { return table.get_key(index).bucket_start; };
   if (is_grouped_by(options, name)) {
-    if (name == "kind") return [](Table table, size_t index) { return table.get_key(index).kind; };
-    if (name == "run_id") return [](Table table, size_t index) { return table.get_key(index).run_id; };
+    if (name == "kind") return [](Table table, size_t index) { return make_text_key(table.get_key(index).kind); };
+    if (name == "run_id") return [](Table table, size_t index) { return make_text_key(table.get_key(index).run_id); };
     return [](Table table, size_t index) {
       return std::string_view(table.get_story_path(table.get_key(index).story_index));
     };

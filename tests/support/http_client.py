@@ -67,7 +67,8 @@ def parse_server_sent_events(stream):
     message = {}
     for line in stream:
         if line == b"\n":
-            yield {"event": "message"} | message | {"data": json.loads(message["data"])}
+            if "data" in message:
+                yield {"event": "message"} | message | {"data": json.loads(message["data"])}
             message = {}
         else:
             name, value = line.decode().removesuffix("\n").split(": ", 1)

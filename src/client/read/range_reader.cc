@@ -80,6 +80,10 @@ class RangeReader::Implementation {
     specification_.parameters.open_start_observer = [this] { report_open_start(); };
   }
 
+  void set_start_cursor_observer(std::function<void(const std::string&)> observer) {
+    start_cursor_observer_ = std::move(observer);
+  }
+
   void read_batch(Callback<EventBatch> callback) {
     STORYLOG_CHECK(!callback_, "another read_batch call is pending");
     callback_ = std::move(callback);
@@ -120,7 +124,10 @@ class RangeReader::Implementation {
   }
 
   void save_follow_start(const ReadParameters& parameters) {
-    if (specification_.start) set_cursor(encode_cursor(parameters.start));
+    if (specification_.start) {
+      set_cursor(encode_cursor(parameters.start));
+      if (start_cursor_observer_) start_cursor_observer_(encode_cursor(parameters.start));
+    }
     specification_.parameters.starts_at_retained_times = parameters.starts_at_retained_times;
     if (has_returned_batch_) return;
     const std::optional<MonotonicTime> start_time = parameters.follow_history->default_start_time;
@@ -224,6 +231,7 @@ class RangeReader::Implementation {
   ReadSpecification specification_;
   Callback<EventBatch> callback_;
   Task open_start_observer_;
+  std::function<void(const std::string&)> start_cursor_observer_;
   std::unique_ptr<ReadPlanner> planner_;
   std::unique_ptr<SelectingScan> scan_;
   std::unique_ptr<Implementation> loss_reader_;
@@ -254,6 +262,10 @@ RangeReader::~RangeReader() = default;
 void RangeReader::set_layout(StoryLayout layout) { implementation_->set_layout(std::move(layout)); }
 
 void RangeReader::limit_batch_size(uint32_t max_bytes) { implementation_->limit_batch_size(max_bytes); }
+
+void RangeReader::set_start_cursor_observer(std::function<void(const std::string&)> observer) {
+  implementation_->set_start_cursor_observer(std::move(observer));
+}
 
 void RangeReader::accept_partial_summaries(SummaryQuery query) {
   implementation_->accept_partial_summaries(std::move(query));

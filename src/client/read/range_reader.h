@@ -40,6 +40,8 @@ class RangeReader {
   // Runs `observer` if a follow has resolved a start that is not final yet, and has no batch shortly afterwards. Must
   // precede read_batch.
   void set_open_start_observer(Task observer);
+  // Passes the cursor of a follow's `start` to `observer` once that is resolved. Must precede read_batch.
+  void set_start_cursor_observer(std::function<void(const std::string&)> observer);
 
   // Only one call may be pending. A replay ends with a batch that
   // has a verdict. A follow never ends, and yields a batch, possibly without events, at least every 100 ms while

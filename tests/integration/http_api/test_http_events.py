@@ -125,6 +125,18 @@ def test_replay_that_fails_midway_has_no_verdict_and_no_last_chunk(start_cluster
     assert json.loads(last_line)["error"] == "UNAVAILABLE"
 
 
+def test_follow_from_now_has_an_id_before_its_start_is_final(api, shared_cluster):
+    shared_cluster.run_client_command("story", "create", "http-start-id/story", "--acceptance-window=1h")
+    with api.open_response(make_story_url("http-start-id", "follow?start=now")) as stream:
+        assert stream.readline() == b": start\n"
+        start_id = stream.readline().decode().removeprefix("id: ").strip()
+    api.send_request(make_story_url("http-start-id", story="fast"), {"payload": "missed"})
+    url = make_story_url("http-start-id", "follow?start=now", "fast")
+    with api.open_response(url, headers={"Last-Event-ID": start_id}) as stream:
+        event = next(message for message in parse_server_sent_events(stream) if message["event"] == "message")
+    assert event["data"]["payload"] == "missed"
+
+
 def test_follow_resumes_after_the_last_event_id(api):
     url = make_story_url("http-follow")
     api.send_request(url, encode_lines({"payload": f"line\n{index}"} for index in range(3)))

@@ -1,5 +1,6 @@
 import calendar
 import json
+import signal
 import time
 from urllib.parse import quote
 
@@ -207,6 +208,112 @@ def test_tail_shows_each_new_event_once_across_a_restart(browser, cluster):
     assert browser.read_column("Payload")[0] == "999"
 
 
+def test_huge_values_are_drawn(browser, api):
+    scores = {"huge": [1, 1.7976931348623157e308], "wide": [-1e308, 1e308]}
+    append_events(api, "ui-huge-values", [make_probe(run, score=score) for run in scores for score in scores[run]])
+    open_complete_view(browser, api, chronicle="ui-huge-values", story="story", sort="run_id")
+    assert browser.read_column("score") == ["1.798e+308", "1e+308"]
+    labels = browser.run_script(
+        "return Chart.getChart(document.querySelector('canvas')).scales.y.ticks.map(t => t.label)"
+    )
+    assert "1e+308" in labels and "NaN" not in labels
+
+
+def test_table_ranks_as_a_summary_does(browser, api):
+    scores = {"b": [-2], "\U0001f600": [-2], "\uff5e": [-2], "a": [-2], "none": ["text"], "overflow": [1e308, 1e308]}
+    append_events(api, "ui-ranks", [make_probe(run, score=score) for run in scores for score in scores[run]])
+    append_events(api, "ui-ranks", [make_probe("a", loss=1)] * 110)  # The last events have no score.
+    open_complete_view(browser, api, chronicle="ui-ranks", story="story")
+    for statistic, direction in (("sum", "-"), ("sum", ""), ("max", "-")):
+        query = f"summary?field=score&group_by=run_id&order_by={direction}score.{statistic}"
+        expected_runs = [row["run_id"] for row in api.send_request(make_story_url("ui-ranks", query)).records[:-1]]
+        open_complete_view(
+            browser, api, chronicle="ui-ranks", story="story", statistic=statistic, sort=f"{direction}field.score"
+        )
+        assert browser.read_column("Run") == expected_runs
+    open_complete_view(browser, api, chronicle="ui-ranks", story="story", field="score", statistic="sum")
+    browser.click_element("th a", "score")
+    assert browser.read_column("Run") == ["overflow", "a", "b", "\uff5e", "\U0001f600", "none"]
+
+
+def test_line_starts_at_its_elapsed_time_and_is_interrupted_by_nan(browser, api):
+    start_ns = time.time_ns() - 100 * 10**9
+    events = [
+        make_probe("run", loss=loss) | {"occurred_at": start_ns + 30 * index * 10**9}
+        for index, loss in enumerate([4, 3, float("nan"), 1])
+    ]
+    start = [append_events(api, "ui-elapsed", [event])[0]["timestamp"] for event in events][1]
+    open_complete_view(browser, api, chronicle="ui-elapsed", story="story", start=start, x="elapsed")
+    assert [(round(x), y) for x, y, _ in browser.read_chart("loss")["run"]] == [(30, 3), (60, None), (90, 1)]
+
+
+def test_long_run_continues_with_its_provisional_events(browser, api, shared_cluster):
+    shared_cluster.run_client_command("story", "create", "ui-long/story", "--acceptance-window=5s")
+    append_events(api, "ui-long", [make_probe("run", loss=1)] * 100_001)
+    open_complete_view(browser, api, chronicle="ui-long", story="story", end=time.time_ns())
+
+    def read_last_point():
+        append_events(api, "ui-long", [make_probe("run", loss=2)])
+        browser.open_view(api.url, chronicle="ui-long", story="story")
+        return browser.read_chart("loss")["run"][-1][1:]
+
+    wait_until(lambda: read_last_point() == [2, True])
+    assert browser.read_texts(".legend > span") == ["run (means)"]
+
+
+def test_filter_starts_at_the_newest_events(browser, api):
+    append_events(api, "ui-filter", [{"payload": "old"}] * 150 + [{"payload": "new", "kind": "crash"}])
+    open_complete_view(browser, api, chronicle="ui-filter", story="story", view="events")
+    browser.click_element(".controls a", "Older")
+    browser.find_element("input[name=kind]").send_keys("crash\n")
+    wait_until(lambda: browser.read_column("Payload") == ["new"])
+
+
+def test_views_show_no_expired_event_without_a_notice(browser, api, shared_cluster):
+    append_events(api, "ui-expiry", [make_probe(f"run-{index}", loss=1) for index in range(6)])
+    open_complete_view(browser, api, chronicle="ui-expiry", story="story", sort="run_id")
+    runs_window = browser.driver.current_window_handle
+    browser.driver.switch_to.new_window()
+    open_complete_view(browser, api, chronicle="ui-expiry", story="story", view="tail")
+    assert len(browser.read_column("Payload")) == 6 and "expired" not in browser.read_texts(".verdict")[0]
+    shared_cluster.run_client_command("story", "set-retention", "ui-expiry/story", "1s")
+    wait_until(
+        lambda: browser.read_column("Payload") == [] and "have expired" in "".join(browser.read_texts(".verdict"))
+    )
+    browser.driver.close()
+    browser.driver.switch_to.window(runs_window)
+    browser.click_element("input[value='story/run-5']")
+    assert "have expired" in browser.read_texts("section .error")[0]
+    for view in ("runs", "events"):
+        browser.open_view(api.url, chronicle="ui-expiry", story="story", view=view)
+        assert "have expired" in browser.read_texts(".verdict")[0]
+
+
+@pytest.mark.parametrize("source", [{"story": "story"}, {}], ids=["story", "chronicle"])
+def test_tail_removes_a_deleted_story(browser, api, shared_cluster, source):
+    chronicle = f"ui-deleted-{len(source)}"
+    append_events(api, chronicle, [{"payload": "kept"}], "other")
+    append_events(api, chronicle, [{"payload": "deleted"}])
+    open_complete_view(browser, api, chronicle=chronicle, view="tail", **source)
+    assert browser.read_column("Payload")[0] == "deleted"
+    shared_cluster.run_client_command("story", "delete", f"{chronicle}/story")
+    wait_until(lambda: browser.read_column("Payload") == ([] if source else ["kept"]))
+    if source:
+        wait_until(lambda: "This story was deleted" in "".join(browser.read_texts("main .error")))
+
+
+def test_tail_is_not_complete_while_the_coordinator_is_silent(browser, cluster):
+    api = HttpClient(cluster)
+    append_events(api, "lab", [{"payload": "first"}])
+    open_complete_view(browser, api, chronicle="lab", story="story", view="tail")
+    cluster.signal_node("coordinator-0", signal.SIGSTOP)
+    try:
+        wait_until(lambda: browser.read_texts("main .error") and not browser.read_texts(".verdict"))
+    finally:
+        cluster.signal_node("coordinator-0", signal.SIGCONT)
+    wait_until(lambda: browser.read_texts(".verdict.complete"))
+
+
 def test_page_shows_only_what_its_token_may_read(browser, start_cluster):
     cluster = SecureCluster(start_cluster(is_secure=True))
     api = HttpClient(cluster.local, ca_file=cluster.ca_file, token=cluster.admin_token)
@@ -229,6 +336,7 @@ def test_page_shows_only_what_its_token_may_read(browser, start_cluster):
     assert token["token"] not in browser.driver.current_url
     cluster.run_admin_command("token", "revoke", token["id"])
     wait_until(lambda: browser.find_element("#login").is_displayed())
+    assert browser.read_texts(".verdict") == []
     browser.click_element("#logout")
     assert browser.run_script("return sessionStorage.length") == 0
 

@@ -41,6 +41,11 @@ TEST(PayloadScanner, ReadsWhatPythonAndEditorsWrite) {
             "précision=1 😀.a/b=2 é=3 ");
 }
 
+TEST(PayloadScanner, ReductionKeepsTheMarkOfANumberThatIsNotFinite) {
+  EXPECT_EQ(reduce_payload("{\"a\":\"NaN\"\t,\"b\":1,\"c\":{\"d\":\"-Infinity\"\t},\"e\":\"NaN\"}", {"a", "c.d", "e"}),
+            "{\"a\":\"NaN\"\t,\"c\":{\"d\":\"-Infinity\"\t},\"e\":\"NaN\"}");
+}
+
 TEST(PayloadScanner, RefusesAnythingButAnObject) {
   for (const std::string_view payload :
        {"", "1", "[1]", "\"a\"", "{", "{\"a\":1", "{\"a\":1,}", "{\"a\":01}", "{\"a\":1.}", "{\"a\":-}", "{\"a\":1}x",

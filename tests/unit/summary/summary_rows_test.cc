@@ -33,6 +33,17 @@ std::vector<std::string> list_runs(SummaryOptions options, std::optional<Timesta
   return run_ids;
 }
 
+TEST(SummaryRows, SortsTheRowWithoutARunIdOrKindLast) {
+  for (const std::string name : {"run_id", "kind"}) {
+    const SummaryOptions options{.group_by = {name}, .order_by = name};
+    EventAggregator aggregator(*create_summary_table(options));
+    aggregator.add_event({Timestamp(1s), "id", "", "", "{}"}, 0);
+    aggregator.add_event({Timestamp(2s), "id", "a", "a", "{}"}, 0);
+    EXPECT_EQ(build_summary_rows(aggregator.get_table(), options, std::nullopt).rows.at(0).last_timestamp,
+              Timestamp(2s));
+  }
+}
+
 TEST(SummaryRows, SortsRowsWithoutTheValueLastAndTiesByGroup) {
   EXPECT_THAT(list_runs({}), ElementsAre("a", "b", "c", "none"));
   EXPECT_THAT(list_runs({.order_by = "score.max"}), ElementsAre("c", "a", "b", "none"));

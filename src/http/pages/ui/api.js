@@ -10,6 +10,7 @@ export const removeToken = () => sessionStorage.removeItem(TOKEN_KEY);
 export class ApiError extends Error {
   constructor({ error, message }) {
     super(`${error}: ${message}`);
+    this.code = error;
     this.needsToken = error === "UNAUTHENTICATED" || error === "PERMISSION_DENIED";
   }
 }
@@ -45,6 +46,18 @@ async function fetchText(path, parameters, signal) {
 
 export async function fetchObject(path, parameters, signal) {
   return JSON.parse(await fetchText(path, parameters, signal));
+}
+
+/** Returns the time before which a story's events have expired. It is null for a chronicle, or if none is known. */
+export async function fetchExpiry(source, signal) {
+  if (source.story === null) return null;
+  try {
+    const story = await fetchObject(makeSourcePath(source), {}, signal);
+    return story.retained_from > story.created_at ? story.retained_from : null;
+  } catch (error) {
+    if (error.code === "UNAVAILABLE") return null; // Reads can succeed without etcd.
+    throw error;
+  }
 }
 
 /** Returns the events or rows of a replay or a summary, and its verdict, which lists any gaps. */

@@ -44,32 +44,47 @@ export function createSwatch(index) {
 
 const formatMilliseconds = (timeMs) => formatTime(new Date(timeMs).toISOString());
 
-/** A sample without the field of the x axis takes its previous value, as when only some events have a step. */
-function listPoints(samples, path, axis) {
+/**
+ * A sample without the field of the x axis takes its previous value, as when only some events have a step. A value that
+ * is not finite has the y null, which interrupts the line.
+ */
+function listPoints({ samples, startMs }, path, axis) {
   const points = [];
   let x;
   for (const sample of samples) {
     if (axis === "") x = sample.timeMs;
-    else if (axis === "elapsed") x = (sample.occurredAtMs - samples[0].occurredAtMs) / 1000;
+    else if (axis === "elapsed") x = (sample.occurredAtMs - startMs) / 1000;
     else x = sample.numbers.get(axis.slice(FIELD_AXIS_PREFIX.length)) ?? x;
-    if (x !== undefined && sample.numbers.has(path))
-      points.push({ x, y: sample.numbers.get(path), isProvisional: sample.isProvisional });
+    const y = sample.numbers.get(path);
+    if (Number.isFinite(x) && y !== undefined)
+      points.push({ x, y: Number.isFinite(y) ? y : null, isProvisional: sample.isProvisional });
   }
   return points;
 }
 
-/** Keeps the ends, and the extremes of each group of points. Chart.js's own decimation needs ascending x values. */
+/** Keeps the ends, and the extremes and a gap of each group of points. Chart.js's own decimation needs ascending x values. */
 function decimatePoints(points) {
   if (points.length <= MAX_POINT_COUNT) return points;
   const groupSize = Math.ceil((2 * points.length) / MAX_POINT_COUNT);
   const keptPoints = new Set([points[0]]);
   for (let index = 0; index < points.length; index += groupSize) {
     const group = points.slice(index, index + groupSize);
-    const lowest = group.reduce((left, right) => (right.y < left.y ? right : left));
-    const highest = group.reduce((left, right) => (right.y > left.y ? right : left));
-    for (const point of group) if (point === lowest || point === highest) keptPoints.add(point);
+    const sorted = group.filter((point) => point.y !== null).sort((left, right) => left.y - right.y);
+    const selected = [sorted[0], sorted.at(-1), group.find((point) => point.y === null)];
+    for (const point of group) if (selected.includes(point)) keptPoints.add(point);
   }
   return [...keptPoints.add(points.at(-1))];
+}
+
+/**
+ * Chart.js never finishes an axis whose range overflows, so huge values of the member `name` are divided. Returns the
+ * function that formats a value of the axis.
+ */
+function scalePoints(datasets, name) {
+  const points = datasets.flatMap(({ data }) => data).filter((point) => point[name] !== null);
+  const divisor = points.some((point) => Math.abs(point[name]) > 1e300) ? 1e10 : 1;
+  for (const point of points) point[name] /= divisor;
+  return (value) => (Number.isFinite(value * divisor) ? formatNumber(value * divisor) : "");
 }
 
 function makeDataset(run, index, points) {
@@ -142,11 +157,12 @@ const COMPLETE_THROUGH_PLUGIN = {
 function createChart(canvas, datasets, axis, completeThroughMs) {
   const isTimeAxis = axis === "";
   const style = { type: "linear", grid: { color: "#8882" } };
-  const formatX = isTimeAxis ? formatMilliseconds : formatNumber;
-  const valueScale = { ...style, ticks: { maxTicksLimit: 6, maxRotation: 0, callback: formatNumber } };
+  const formatX = isTimeAxis ? formatMilliseconds : scalePoints(datasets, "x");
+  const formatY = scalePoints(datasets, "y");
+  const makeValueScale = (callback) => ({ ...style, ticks: { maxTicksLimit: 6, maxRotation: 0, callback } });
   const callbacks = {
     title: ([item]) => formatX(item.raw.x),
-    label: (item) => `${item.dataset.label}: ${formatNumber(item.raw.y)}`,
+    label: (item) => `${item.dataset.label}: ${formatY(item.raw.y)}`,
   };
   return new Chart(canvas, {
     type: "line",
@@ -158,8 +174,8 @@ function createChart(canvas, datasets, axis, completeThroughMs) {
       layout: { padding: { top: 20 } },
       interaction: { mode: "nearest", intersect: false },
       scales: {
-        x: isTimeAxis ? { ...style, ...makeTimeScale(datasets, completeThroughMs) } : valueScale,
-        y: valueScale,
+        x: isTimeAxis ? { ...style, ...makeTimeScale(datasets, completeThroughMs) } : makeValueScale(formatX),
+        y: makeValueScale(formatY),
       },
       plugins: {
         legend: { display: false },
@@ -178,17 +194,18 @@ export class RunCharts {
   #charts = [];
   #selection = null;
 
-  /** `verdict` is that of the table, whose range the charts show. */
-  constructor(view, fields, kind, verdict) {
+  /** `range` and `verdict` are those of the table, whose events the charts show. */
+  constructor(view, fields, { kind, start }, verdict) {
     this.#view = view;
-    this.#query = { field: fields, kind, end: verdict.end };
+    this.#query = { field: fields, kind, start, end: verdict.end };
     Chart.defaults.color = TEXT_COLOR;
     view.signal.addEventListener("abort", () => this.#destroyCharts());
   }
 
   /** Does nothing if the runs and the axis are those of the last call. */
   showRuns(runs, state) {
-    const axis = state.get("x") ?? "";
+    const axes = ["elapsed", ...this.#query.field.map((path) => FIELD_AXIS_PREFIX + path)];
+    const axis = axes.includes(state.get("x")) ? state.get("x") : "";
     const selection = JSON.stringify([axis, state.has("compare"), runs.map((run) => run.key)]);
     if (selection === this.#selection || this.#query.field.length === 0) return;
     this.#selection = selection;
@@ -236,7 +253,10 @@ export class RunCharts {
       ? createLink(makeChangedUrl({ compare: null }), "Compare the first rows")
       : createNote("These are the table's first rows. Select others there.");
     const grid = createElement("div", { className: "charts" });
+    const hasGaps = series.some(({ verdict }) => verdict.skipped_stories || verdict.lost_ranges);
+    const gapNote = "The charts lack events that have expired, or were deleted or lost. Refresh to update the table.";
     this.root.replaceChildren(
+      hasGaps ? createElement("p", { className: "error" }, gapNote) : "",
       createControls(
         createSelect("X axis", "x", axes, axis),
         createElement("div", { className: "legend" }, ...runs.map(createEntry)),
@@ -260,7 +280,7 @@ export class RunCharts {
     grid.append(...paths.map(createFigure));
     this.#charts = paths.map((path, index) => {
       const datasets = runs.map((run, runIndex) =>
-        makeDataset(run, runIndex, decimatePoints(listPoints(series[runIndex].samples, path, axis))),
+        makeDataset(run, runIndex, decimatePoints(listPoints(series[runIndex], path, axis))),
       );
       return createChart(canvases[index], datasets, axis, completeThroughMs);
     });

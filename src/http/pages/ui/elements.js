@@ -29,11 +29,14 @@ export function createSelect(label, name, options, selectedValue) {
   return createElement("label", {}, `${label} `, select);
 }
 
-/** Sets the URL's parameter `name`: after each key with `isImmediate`, and otherwise once the text is entered. */
-export function createInput(label, name, value, isImmediate = false) {
+/**
+ * Sets the URL's parameter `name`, and removes `pageName`: after each key with `isImmediate`, and otherwise once the
+ * text is entered.
+ */
+export function createInput(label, name, value, isImmediate = false, pageName = "page") {
   const input = createElement("input", { name, value: value ?? "", type: "search" });
   input[isImmediate ? "oninput" : "onchange"] = () =>
-    changeState({ [name]: input.value || null, page: null }, isImmediate);
+    changeState({ [name]: input.value || null, [pageName]: null }, isImmediate);
   return createElement("label", {}, `${label} `, input);
 }
 
@@ -44,7 +47,8 @@ function describeItems(label, items) {
   return ` ${label}: ${items.slice(0, MAX_COUNT).join(", ")}${suffix}.`;
 }
 
-export function createVerdict(verdict) {
+/** `expiredBefore` is a result of fetchExpiry. */
+export function createVerdict(verdict, expiredBefore) {
   const isComplete = verdict.verdict === "complete";
   const formatRange = (range) => `${range.story} from ${formatTime(range.start)} to ${formatTime(range.end)}`;
   return createElement(
@@ -53,6 +57,7 @@ export function createVerdict(verdict) {
     createElement("strong", {}, isComplete ? "Complete" : "Incomplete"),
     ` — final through ${formatTime(verdict.complete_through)} UTC.`,
     verdict.closes_at ? ` The rest closes at about ${formatTime(verdict.closes_at)}.` : "",
+    expiredBefore ? ` Events before ${formatTime(expiredBefore)} have expired.` : "",
     describeItems("Lost", verdict.lost_ranges?.map(formatRange)),
     describeItems("Overdue keepers", verdict.overdue_keepers),
     describeItems("Partly expired or deleted", verdict.skipped_stories),

@@ -1,6 +1,6 @@
 // A page of events, and the live tail. Both show the newest first.
 
-import { fetchRange } from "./api.js";
+import { fetchExpiry, fetchRange } from "./api.js";
 import {
   createBadge,
   createControls,
@@ -17,6 +17,9 @@ import { createRow, createTable } from "./sorted_table.js";
 const PAGE_SIZE = 100;
 const PREVIEW_SIZE = 400;
 const POLL_INTERVAL_MS = 500;
+// The tail is marked as not live when a poll has taken this long, and sends another after the timeout.
+const MAX_LIVE_DELAY_MS = 3000;
+const POLL_TIMEOUT_MS = 15_000;
 
 function renderPayload(_, event) {
   const text = event.payload ?? `base64: ${event.payload_base64}`;
@@ -61,10 +64,12 @@ const readFilter = (state) => ({ run_id: state.get("run"), kind: state.get("kind
 
 function createFilterControls(state, ...children) {
   const note =
-    state.get("run") === "" ? createLink(makeChangedUrl({ run: null }), "Only events without a run id ×") : null;
+    state.get("run") === ""
+      ? createLink(makeChangedUrl({ run: null, end: null }), "Only events without a run id ×")
+      : null;
   return createControls(
-    createInput("Run", "run", state.get("run")),
-    createInput("Kind", "kind", state.get("kind")),
+    createInput("Run", "run", state.get("run"), false, "end"),
+    createInput("Kind", "kind", state.get("kind"), false, "end"),
     note,
     ...children,
   );
@@ -94,11 +99,80 @@ export async function showEvents(view) {
   const { events, verdict, nextEnd } = await fetchPage(view);
   if (view.state.has("end")) pager.append(createLink(makeChangedUrl({ end: null }), "Newest"));
   if (nextEnd !== null) pager.append(createLink(makeChangedUrl({ end: nextEnd }), "Older"));
-  if (events.length === 0) pager.append(createNote("No events"));
+  if (events.length === 0) pager.append(createNote(view.state.has("end") ? "No earlier events" : "No events"));
   const columns = listColumns(view.source);
   const body = createElement("tbody", {});
   for (const event of events.toReversed()) body.append(createRow(columns, event));
-  view.root.append(createVerdict(verdict), createTable(columns, body));
+  const verdictElement = createVerdict(verdict);
+  view.root.append(verdictElement, createTable(columns, body));
+  verdictElement.replaceWith(createVerdict(verdict, await fetchExpiry(view.source, view.signal)));
+}
+
+/** The newest events of a source, which each poll updates. */
+class Tail {
+  body = createElement("tbody", {});
+  #source;
+  #filter;
+  #columns;
+  #entries = []; // Each has an event and its row, the oldest first.
+  #start = null; // The entries are final below it.
+  #lostRanges = [];
+  #skippedStories = new Set();
+  #expiredBefore = null;
+
+  constructor(source, filter, columns) {
+    this.#source = source;
+    this.#filter = filter;
+    this.#columns = columns;
+  }
+
+  /** Returns the verdict, with the gaps of all polls since the rows were loaded, and the result of fetchExpiry. */
+  async pollEvents(signal) {
+    if (this.#start !== null && (await this.#hasRemovedEvents(signal))) {
+      this.#setEntries([]);
+      this.#start = null;
+    }
+    if (this.#start === null) this.#expiredBefore = await fetchExpiry(this.#source, signal);
+    const { items, verdict } = await this.#fetchEvents(this.#start, PAGE_SIZE, signal);
+    // A full reply may have omitted events, which must not leave a gap above older rows.
+    const keptEntries = items.length === PAGE_SIZE ? [] : this.#entries.filter(({ event }) => !event.provisional);
+    const newEntries = items.map((event) => ({ event, row: createRow(this.#columns, event) }));
+    this.#setEntries([...keptEntries, ...newEntries].slice(-PAGE_SIZE));
+
+    if (this.#start === null || verdict.complete_through > this.#start) this.#start = verdict.complete_through;
+    const isNew = (range) => !this.#lostRanges.some(({ story, end }) => story === range.story && end === range.end);
+    this.#lostRanges.push(...(verdict.lost_ranges ?? []).filter(isNew));
+    for (const story of verdict.skipped_stories ?? []) this.#skippedStories.add(story);
+    const gaps = { lost_ranges: this.#lostRanges, skipped_stories: [...this.#skippedStories] };
+    if (this.#lostRanges.length > 0) gaps.verdict = "incomplete";
+    return { verdict: { ...verdict, ...gaps }, expiredBefore: this.#expiredBefore };
+  }
+
+  #fetchEvents(start, last, signal, wait = "1s") {
+    return fetchRange(this.#source, "events", { ...this.#filter, start, last, wait }, signal);
+  }
+
+  /** Returns whether the event of a row has expired, or its story was deleted. */
+  async #hasRemovedEvents(signal) {
+    const start = this.#entries[0]?.event.timestamp ?? this.#start;
+    const skippedStories = (await this.#fetchEvents(start, 1, signal, "0s")).verdict.skipped_stories ?? [];
+    if (this.#source.story !== null) return skippedStories.length > 0;
+    for (const story of skippedStories) {
+      const oldest = this.#entries.find(({ event }) => event.story === story)?.event;
+      if (!oldest) continue;
+      const range = { start: oldest.timestamp, end: convertToNanoseconds(oldest.timestamp) + 1n, last: 1, wait: "0s" };
+      const { verdict } = await fetchRange(this.#source, "events", range, signal);
+      if (verdict.skipped_stories?.includes(story)) return true;
+    }
+    return false;
+  }
+
+  /** Leaves the remaining rows in place, with their selection and their open payloads. */
+  #setEntries(entries) {
+    for (const entry of this.#entries) if (!entries.includes(entry)) entry.row.remove();
+    for (const { row } of entries) if (row.parentNode === null) this.body.prepend(row);
+    this.#entries = entries;
+  }
 }
 
 /**
@@ -108,49 +182,35 @@ export async function showEvents(view) {
 export async function showTail(view) {
   const { root, source, state, signal } = view;
   const columns = listColumns(source);
+  const tail = new Tail(source, readFilter(state), columns);
   const pauseLink = createLink(makeChangedUrl({ view: "events" }), "Pause");
   const status = createElement("div", {});
-  const body = createElement("tbody", {});
-  root.append(createFilterControls(state, pauseLink), status, createTable(columns, body));
-
-  let start = null;
-  let provisionalRows = [];
-  const lostRanges = [];
-  const skippedStories = new Set();
-  const pollEvents = async () => {
-    const { items, verdict } = await fetchRange(
-      source,
-      "events",
-      { ...readFilter(state), start, last: PAGE_SIZE },
-      signal,
-    );
-    for (const row of provisionalRows) row.remove();
-    // A full reply may have omitted events, which must not leave a gap above older rows.
-    if (items.length === PAGE_SIZE) body.replaceChildren();
-    const rows = items.map((event) => createRow(columns, event));
-    provisionalRows = rows.filter((_, index) => items[index].provisional);
-    body.prepend(...rows.toReversed());
-    while (body.rows.length > PAGE_SIZE) body.lastChild.remove();
-
-    if (start === null || verdict.complete_through > start) start = verdict.complete_through;
-    const isNew = (range) => !lostRanges.some((known) => known.story === range.story && known.end === range.end);
-    lostRanges.push(...(verdict.lost_ranges ?? []).filter(isNew));
-    for (const story of verdict.skipped_stories ?? []) skippedStories.add(story);
-    const gaps = { lost_ranges: lostRanges, skipped_stories: [...skippedStories] };
+  root.append(createFilterControls(state, pauseLink), status, createTable(columns, tail.body));
+  const showNotLive = (cause) =>
     status.replaceChildren(
-      createVerdict({ ...verdict, ...gaps, verdict: lostRanges.length ? "incomplete" : verdict.verdict }),
+      createElement("p", { className: "error" }, `The tail is not live, and tries again. ${cause}`),
     );
-    pauseLink.href = makeChangedUrl({ view: "events", end: verdict.end });
-  };
 
+  let hasLoaded = false;
   while (!signal.aborted) {
+    const timer = setTimeout(showNotLive, MAX_LIVE_DELAY_MS, "The coordinator has not answered.");
     try {
-      if (!document.hidden) await pollEvents();
+      if (!document.hidden) {
+        const pollSignal = AbortSignal.any([signal, AbortSignal.timeout(POLL_TIMEOUT_MS)]);
+        const { verdict, expiredBefore } = await tail.pollEvents(pollSignal);
+        status.replaceChildren(createVerdict(verdict, expiredBefore));
+        pauseLink.href = makeChangedUrl({ view: "events", end: verdict.end });
+        hasLoaded = true;
+      }
     } catch (error) {
-      if (error.needsToken) throw error;
-      status.replaceChildren(
-        createElement("p", { className: "error" }, `The tail is not live, and tries again. ${error.message}`),
-      );
+      const isDeleted = hasLoaded && source.story !== null && error.code === "NOT_FOUND";
+      showNotLive(isDeleted ? "This story was deleted." : error.message);
+      if (error.needsToken) {
+        status.replaceChildren();
+        throw error;
+      }
+    } finally {
+      clearTimeout(timer);
     }
     root.ariaBusy = "false";
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

@@ -9,8 +9,15 @@ export function formatNumber(number) {
   if (Number.isSafeInteger(number)) return String(number);
   const magnitude = Math.abs(number);
   return magnitude < 1e-3 || magnitude >= 1e6
-    ? Number(number.toPrecision(4)).toExponential()
+    ? number.toExponential(3).replace(/\.?0+e/, "e")
     : String(Number(number.toPrecision(6)));
+}
+
+/** The order of the texts' UTF-8 bytes, in which the servers sort. */
+export function compareCodePoints(left, right) {
+  let index = 0;
+  while (index < left.length && left[index] === right[index]) ++index;
+  return (left.codePointAt(index) ?? -1) - (right.codePointAt(index) ?? -1);
 }
 
 export function convertToNanoseconds(timestamp) {

@@ -9,16 +9,23 @@ const CLAIM_KINDS = ["claim", "claim-renewal"];
 function addNumbers(numbers, object, prefix) {
   if (typeof object !== "object" || object === null || Array.isArray(object) || prefix.length > MAX_PATH_BYTES) return;
   for (const [name, value] of Object.entries(object)) {
-    if (Number.isFinite(value)) numbers.set(prefix + name, value);
+    if (typeof value === "number") numbers.set(prefix + name, value);
     addNumbers(numbers, value, `${prefix}${name}.`);
   }
 }
 
-/** Returns a Map from paths to numbers, which is empty unless the payload is a JSON object. */
+/** A number that is not finite is a string with a tab after it, or a bare word as Python writes it. */
+function parsePayload(text) {
+  const tokens = /("(?:NaN|-?Infinity)"\t|NaN|-?Infinity)|"[^"\\]*(?:\\.[^"\\]*)*"/g;
+  const replaceToken = (token, nonFinite) => (nonFinite ? "1e999" : token);
+  return JSON.parse(/NaN|Infinity/.test(text) ? text.replace(tokens, replaceToken) : text);
+}
+
+/** Returns a Map from paths to numbers, with Infinity for any that is not finite. It is empty for other payloads than JSON objects. */
 export function extractNumbers(event) {
   const numbers = new Map();
   try {
-    addNumbers(numbers, JSON.parse(event.payload), "");
+    addNumbers(numbers, parsePayload(event.payload), "");
   } catch (error) {
     if (!(error instanceof SyntaxError)) throw error;
   }

@@ -32,7 +32,19 @@ function convertBucket(row) {
   return { timeMs, occurredAtMs: timeMs, numbers, isProvisional: false };
 }
 
-/** `query` has the field, kind and end of the read. Returns the samples, whether they are means, and the verdict. */
+/** Returns the first sample of the run, which precedes the table's range if that has a start. */
+async function fetchFirstSample(source, parameters, signal) {
+  const { items: rows } = await fetchRange(source, "summary", { ...parameters, start: null }, signal);
+  if (rows.length === 0) return undefined;
+  const start = rows[0].first_timestamp;
+  const range = { start, end: convertToNanoseconds(start) + 1n, last: 1 };
+  return (await fetchRange(source, "events", { ...parameters, ...range }, signal)).items.map(convertEvent)[0];
+}
+
+/**
+ * `query` has the field, kind, start and end of the table. Returns the samples, whether they are means, the verdict, and
+ * `startMs`, from which their `occurredAtMs` count as elapsed.
+ */
 export async function fetchSeries(chronicle, run, query, signal) {
   const source = { chronicle, story: run.storyName };
   const parameters = { ...query, run_id: run.run_id ?? "", start: run.first_timestamp, wait: "0s" };
@@ -46,9 +58,17 @@ export async function fetchSeries(chronicle, run, query, signal) {
     const spanNs = convertToNanoseconds(run.last_timestamp) - convertToNanoseconds(run.first_timestamp);
     const bucket = `${spanNs / BUCKET_COUNT + 1n}ns`;
     const { items, verdict } = await fetchRange(source, "summary", { ...parameters, bucket }, signal);
-    return { samples: items.map(convertBucket), hasMeans: true, verdict };
+    const samples = items.map(convertBucket);
+    if (verdict.complete_through < verdict.end) {
+      const range = { start: verdict.complete_through, last: MAX_EVENT_COUNT };
+      const open = await fetchRange(source, "events", { ...parameters, ...range }, signal);
+      const convertOpenEvent = (event) => ({ ...convertEvent({ ...event, occurred_at: null }), isProvisional: true });
+      samples.push(...open.items.map(convertOpenEvent));
+    }
+    return { samples, hasMeans: true, isCoarse: items.length < MIN_BUCKET_COUNT, verdict };
   };
-  const series = (await tryFetchEvents(MAX_EVENT_COUNT)) ?? (await fetchMeans());
-  const isCoarse = series.hasMeans && series.samples.length < MIN_BUCKET_COUNT;
-  return (isCoarse && (await tryFetchEvents(MAX_BULK_EVENT_COUNT))) || series;
+  let series = (await tryFetchEvents(MAX_EVENT_COUNT)) ?? (await fetchMeans());
+  if (series.isCoarse) series = (await tryFetchEvents(MAX_BULK_EVENT_COUNT)) ?? series;
+  const first = (query.start && (await fetchFirstSample(source, parameters, signal))) || series.samples[0];
+  return { ...series, startMs: series.hasMeans ? first?.timeMs : first?.occurredAtMs };
 }

@@ -1,6 +1,6 @@
 // The table of runs, below the charts of those that are compared.
 
-import { fetchObject, fetchRange, makeSourcePath } from "./api.js";
+import { fetchExpiry, fetchObject, fetchRange, makeSourcePath } from "./api.js";
 import { MAX_COMPARED_COUNT, RunCharts, createSwatch } from "./charts.js";
 import {
   createBadge,
@@ -12,7 +12,7 @@ import {
   createSelect,
   createVerdict,
 } from "./elements.js";
-import { formatCount, formatNumber, formatTime } from "./format.js";
+import { compareCodePoints, formatCount, formatNumber, formatTime } from "./format.js";
 import { changeState, getStoryName, makeUrl, readState } from "./location.js";
 import { discoverMetrics } from "./metrics.js";
 import { createPagedTable, filterItems, parseSort, sortItems } from "./sorted_table.js";
@@ -43,6 +43,26 @@ function getServerOrder(state, fields) {
   const field = fields.find((path) => FIELD_KEY_PREFIX + path === key);
   if (field) return `${isDescending ? "-" : ""}${field}.${getStatistic(state)}`;
   return ["story", "run_id", "count", "first_timestamp", "last_timestamp"].includes(key) ? sort : DEFAULT_SORT;
+}
+
+/** Returns the value by which the server sorts. A sum that has overflowed is null in JSON. */
+function getFieldValue(field, statistic) {
+  if (field.count === 0) return null;
+  return field[statistic] ?? (field.max + field.min < 0 ? -Infinity : Infinity);
+}
+
+/** The server's order of rows with equal values. */
+const compareRuns = (left, right) =>
+  compareCodePoints(left.story, right.story) || compareCodePoints(left.run_id ?? "", right.run_id ?? "");
+
+/** Without `field`, the metrics by which the URL sorts or draws are among the defaults, whatever the last events have. */
+function selectFields(state, discoveredPaths) {
+  if (state.has("field")) return [...new Set(state.getAll("field"))].filter(Boolean);
+  const keys = [parseSort(state.get("sort") ?? "").key, state.get("x") ?? ""];
+  const usedPaths = keys
+    .filter((key) => key.startsWith(FIELD_KEY_PREFIX))
+    .map((key) => key.slice(FIELD_KEY_PREFIX.length));
+  return [...new Set([...discoveredPaths.slice(0, DEFAULT_FIELD_COUNT), ...usedPaths])].filter(Boolean);
 }
 
 function convertToRun(row, source) {
@@ -106,7 +126,7 @@ function listColumns(view, fields, statistic) {
     ...fields.map((path) => ({
       title: path,
       key: FIELD_KEY_PREFIX + path,
-      getValue: (run) => run.fields[path][statistic],
+      getValue: (run) => getFieldValue(run.fields[path], statistic),
       render: renderNumber,
       className: "number",
     })),
@@ -144,11 +164,11 @@ export async function showRuns(view) {
   const { root, source, signal } = view;
   const range = { start: view.state.get("start"), end: view.state.get("end"), kind: view.state.get("kind") };
   const { kinds, paths } = await discoverMetrics(source, range, signal);
-  const selectedPaths = view.state.has("field") ? view.state.getAll("field") : paths.slice(0, DEFAULT_FIELD_COUNT);
-  const fields = [...new Set(selectedPaths)].filter(Boolean);
+  const fields = selectFields(view.state, paths);
   root.append(
     createControls(
       createSelect("Range", "start", START_OPTIONS, range.start ?? ""),
+      range.end === null ? null : createNote(`until ${range.end}`),
       createSelect("Kind", "kind", [["", "All"], ...kinds.map((kind) => [kind, kind])], range.kind ?? ""),
       createFieldControls(fields, paths),
     ),
@@ -160,15 +180,17 @@ export async function showRuns(view) {
   const hasMetrics = (row) => fields.some((path) => row.fields[path].count > 0);
   // Claims and their checkpoints would otherwise add a row without a run id to every campaign.
   const runs = items.filter((row) => row.run_id !== null || hasMetrics(row)).map((row) => convertToRun(row, source));
+  runs.sort(compareRuns);
   const isTruncated = verdict.row_count > items.length;
-  const charts = new RunCharts(view, fields, range.kind, verdict);
+  const charts = new RunCharts(view, fields, range, verdict);
+  const verdictElement = createVerdict(verdict);
   const statisticControl = createElement("span", {});
   const claimNote = createNote("Loading the claims…");
   const table = createElement("div", { id: "runs" });
   const limitNote = `The table has the first ${formatCount(items.length)} of ${formatCount(verdict.row_count)} runs by ${order}.`;
   const filterInput = createInput("Filter", "filter", view.state.get("filter"), true);
   root.append(
-    createVerdict(verdict),
+    verdictElement,
     charts.root,
     createControls(filterInput, statisticControl, isTruncated ? createNote(limitNote) : null, claimNote),
     table,
@@ -199,6 +221,7 @@ export async function showRuns(view) {
   };
   view.onChange(readState());
 
+  verdictElement.replaceWith(createVerdict(verdict, await fetchExpiry(source, signal)));
   claimNote.textContent = await loadClaims(runs, source.chronicle, signal).catch(
     (error) => `The claims are incomplete. ${error.message}`,
   );

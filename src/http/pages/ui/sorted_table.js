@@ -18,6 +18,7 @@ const compareText = new Intl.Collator("en", { numeric: true }).compare;
 
 export const parseSort = (sort) => ({ key: sort.replace(/^-/, ""), isDescending: sort.startsWith("-") });
 
+/** Items with equal values keep their order. */
 export function sortItems(items, columns, sort) {
   const { key, isDescending } = parseSort(sort);
   const column = columns.find((candidate) => candidate.key === key);
@@ -26,6 +27,7 @@ export function sortItems(items, columns, sort) {
   const entries = items.map((item) => ({ item, value: column.getValue(item) }));
   entries.sort(({ value: left }, { value: right }) => {
     if (left === null || right === null) return (left === null) - (right === null);
+    if (left === right) return 0;
     return isDescending ? compareValues(right, left) : compareValues(left, right);
   });
   return entries.map((entry) => entry.item);
