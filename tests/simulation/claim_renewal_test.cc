@@ -178,7 +178,7 @@ TEST_F(SmallClaimLimitsTest, WaitingCallsBlockNoOtherChronicleAndNoRenewal) {
 }
 
 TEST_F(ClaimRenewalTest, RevocationsOfOneTakeSpanSeveralEntries) {
-  constexpr int kMemberCount = 5000;
+  constexpr int kMemberCount = 8000;
   // Each byte of these names needs six in an event, so all revocations exceed the limit of an entry.
   const auto make_name = [](int index) { return fmt::format("{:\x01<{}}", index, kMaxNameBytes); };
   create_story();

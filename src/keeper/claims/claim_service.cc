@@ -445,7 +445,7 @@ void ClaimService::handle_loss_change(ShardId shard) {
 void ClaimService::advance_background_load() {
   if (const Story* story = background_shard_ ? find_open_story(*background_shard_) : nullptr) {
     if (story->store->is_loading()) return;
-    if (!story->store->is_requested()) stories_.erase(*background_shard_);
+    if (story->is_idle() && !story->store->is_requested()) stories_.erase(*background_shard_);
   }
   const MonotonicTime now = leader_.partition.keeper.node.runtime.get_monotonic_time();
   background_shard_ = full_loads_.take_shard(leader_.partition.state, now);
