@@ -136,6 +136,7 @@ def test_lease_continues_after_its_early_steps_are_lost(start_cluster):
     statuses = cluster.run_client_command("claims", "list", STORY, "launch", "other").records
     # The loss of the held claim's take hides its payload. The intact id index lacks "other".
     assert [(status["state"], status["complete"]) for status in statuses] == [("held", False), ("free", True)]
+    assert len(cluster.run_client_command("claims", "list", STORY, expected_status=3).records) == 1
     loser = cluster.run_client_command("claim", STORY, "launch", "--owner=second", expected_status=4).record
     assert loser["owner"] == "first"
     assert cluster.run_client_command("claims", "finish", *holder).record["state"] == "finished"

@@ -1,5 +1,6 @@
 #include "cli/commands/claim_arguments.h"
 #include "cli/connection.h"
+#include "client/threaded/failure_log.h"
 #include "core/format.h"
 #include "json/claim_json.h"
 #include "json/json_forms.h"
@@ -65,10 +66,15 @@ ExitStatus run_list(const ListArguments& arguments, Output& output) {
   if (!statuses) return report_claim_error({statuses.error()}, output);
   write_claims(*statuses, output);
   // Without these options, every line is a status.
-  if (options.states.empty() && !options.limit && options.after.empty()) return ExitStatus::kSuccess;
-  output.write_result(
-      encode_claim_list_verdict(*statuses),
-      statuses->complete ? fmt::format("complete through {}", statuses->complete_through) : "incomplete");
+  if (!options.states.empty() || options.limit || !options.after.empty()) {
+    output.write_result(
+        encode_claim_list_verdict(*statuses),
+        statuses->complete ? fmt::format("complete through {}", statuses->complete_through) : "incomplete");
+  } else if (!statuses->complete) {
+    output.flush();
+    client::print_notice("the list is incomplete: a claim may be missing, or a status outdated or without its payload");
+    if (operation_ids) return ExitStatus::kSuccess;  // None is missing, and each status has its own verdict.
+  }
   return statuses->complete ? ExitStatus::kSuccess : ExitStatus::kIncomplete;
 }
 
