@@ -8,9 +8,9 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Itera
 from typing import Any, TypeAlias, TypeVar
 
 from . import _native
+from ._claim_polling import ClaimPoller
 from ._dispatcher import Dispatcher
 from .claims import (
-    POLL_INTERVAL_SECONDS,
     BaseClaim,
     BaseStoryClaims,
     ClaimFields,
@@ -21,7 +21,6 @@ from .claims import (
     UpdateFields,
     convert_ids,
     make_status,
-    select_claimable,
 )
 from .errors import OverloadedError, StorylogError, UnavailableError
 
@@ -63,12 +62,14 @@ class StoryClaims(BaseStoryClaims[_Call[Claim], _Call[ClaimStatus], _Call[ClaimL
 
         The result is empty once all are finished.
         """
-        claim_ids = convert_ids(operation_ids)
+        poller = ClaimPoller(convert_ids(operation_ids))
         while True:
-            with contextlib.suppress(UnavailableError, OverloadedError):
-                if (claimable := select_claimable(await self.list_claims(claim_ids))) is not None:
+            try:
+                if (claimable := poller.handle_listing(await self.list_claims(**poller.arguments))) is not None:
                     return claimable
-            await asyncio.sleep(POLL_INTERVAL_SECONDS)
+            except (UnavailableError, OverloadedError):
+                poller.handle_outage()
+            await asyncio.sleep(poller.delay_seconds)
 
     async def _take_claim(self, operation_id: str, owner: str, fields: ClaimFields) -> Claim:
         result = await self._dispatcher.start_operation(_native.start_claim, self._story, operation_id, owner, fields)

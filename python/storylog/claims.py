@@ -18,6 +18,7 @@ from ._arguments import (
     convert_text_list,
     convert_time,
 )
+from ._claim_polling import ClaimPoller
 from .errors import InvalidArgumentError, LeaseLostError, OverloadedError, StorylogError, UnavailableError
 
 ClaimFields: TypeAlias = tuple[int | None, str | None, list[str], str, bytes | None, int, list[str], str, int]
@@ -27,7 +28,6 @@ ListFields: TypeAlias = tuple[list[str], int | None, str, int]
 ClaimState: TypeAlias = Literal["free", "held", "expired", "finished"]
 
 RENEW, RELEASE, FINISH = 1, 2, 3  # The values of the C++ ClaimAction.
-POLL_INTERVAL_SECONDS = 0.1
 
 _Claim = TypeVar("_Claim", bound="BaseClaim[Any, Any]")
 # What the calls return. In the asyncio client, these are coroutines and an asynchronous context manager.
@@ -216,12 +216,6 @@ def convert_ids(operation_ids: str | Iterable[str] | None) -> list[str] | None:
     return None if operation_ids is None else convert_text_list(operation_ids)
 
 
-def select_claimable(statuses: ClaimList) -> list[ClaimStatus] | None:
-    """Return the free and expired claims, or None if all unfinished ones are held."""
-    claimable = [status for status in statuses if status.state in ("free", "expired")]
-    return None if not claimable and any(status.state == "held" for status in statuses) else claimable
-
-
 class BaseStoryClaims(Generic[_ClaimResult, _StatusResult, _ListResult, _KeepAlive]):
     """The calls of a story that concern claims. Each client adds the I/O."""
 
@@ -326,12 +320,14 @@ class StoryClaims(BaseStoryClaims[Claim, ClaimStatus, ClaimList, contextlib.Abst
 
         The result is empty once all are finished.
         """
-        claim_ids = convert_ids(operation_ids)
+        poller = ClaimPoller(convert_ids(operation_ids))
         while True:
-            with contextlib.suppress(UnavailableError, OverloadedError):
-                if (claimable := select_claimable(self.list_claims(claim_ids))) is not None:
+            try:
+                if (claimable := poller.handle_listing(self.list_claims(**poller.arguments))) is not None:
                     return claimable
-            time.sleep(POLL_INTERVAL_SECONDS)
+            except (UnavailableError, OverloadedError):
+                poller.handle_outage()
+            time.sleep(poller.delay_seconds)
 
     def _take_claim(self, operation_id: str, owner: str, fields: ClaimFields) -> Claim:
         return Claim(*_native.claim(self._story, operation_id, owner, fields))._bind_caller(self, owner)
