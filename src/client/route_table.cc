@@ -24,6 +24,7 @@ const PartitionRoute* RouteTable::find_route(PartitionId partition) const {
 void RouteTable::adopt_cluster(ClusterId cluster) {
   if (!cluster || cluster == cluster_) return;
   session_.get_rpc_client().expect_cluster(cluster);
+  session_.get_renewal_rpc_client().expect_cluster(cluster);
   earlier_clusters_.erase(cluster);
   const ClusterId previous = std::exchange(cluster_, cluster);
   if (!previous) return;

@@ -19,6 +19,7 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators,
     : runtime_(runtime),
       // The replies to a server's requests must not wait behind the requests of its clients.
       rpc_client_(runtime, /*has_priority=*/discover_coordinators != nullptr, kIdleConnectionTimeout),
+      renewal_rpc_client_(runtime, /*has_priority=*/false, kIdleConnectionTimeout),
       scheduler_(runtime),
       discover_coordinators_(std::move(discover_coordinators)),
       routes_(*this),
@@ -29,6 +30,7 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators,
   std::rotate(coordinators.begin(), coordinators.begin() + first_index, coordinators.end());
   add_coordinators(coordinators);
   // The configured endpoints define the cluster, which may be deleted and created again while the client runs.
+  renewal_rpc_client_.exempt_addresses(coordinators);
   rpc_client_.exempt_addresses(std::move(coordinators));
 }
 

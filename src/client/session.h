@@ -42,6 +42,8 @@ class Session {
 
   Runtime& get_runtime() { return runtime_; }
   RpcClient& get_rpc_client() { return rpc_client_; }
+  // Has connections of its own, so that the renewal of a lease waits behind no other request or reply.
+  RpcClient& get_renewal_rpc_client() { return renewal_rpc_client_; }
   client::TaskScheduler& get_scheduler() { return scheduler_; }
   const std::vector<NodeEndpoint>& get_coordinators();
   // Returns whether a connection to a coordinator is open. A slow coordinator accepts one, unlike an unreachable one.
@@ -142,6 +144,7 @@ class Session {
 
   Runtime& runtime_;
   RpcClient rpc_client_;
+  RpcClient renewal_rpc_client_;
   client::TaskScheduler scheduler_;
   std::vector<NodeEndpoint> coordinators_;          // Their names are their addresses.
   std::vector<NodeEndpoint> aliased_coordinators_;  // The only element of `coordinators_`, and its aliases.

@@ -54,21 +54,22 @@ struct ErasedRequest {
     report_error = [shared_callback](Error error) { (*shared_callback)(std::move(error)); };
     send_attempt = [&rpc_client, shared_callback, request = std::move(request)](
                        const Destination& destination, Duration timeout, AttemptHandler handler) {
-      send_request(rpc_client, destination, request, timeout, shared_callback, std::move(handler));
+      rpc_client.call(destination, request, timeout,
+                      [shared_callback, handler = std::move(handler)](Result<Reply> reply) {
+                        handle_reply(reply, *shared_callback, handler);
+                      });
     };
   }
 
-  template <typename Request, typename Reply = typename Request::Reply>
-  static void send_request(RpcClient& rpc_client, const Destination& destination, const Request& request,
-                           Duration timeout, const std::shared_ptr<Callback<Reply>>& callback, AttemptHandler handler) {
-    rpc_client.call(destination, request, timeout, [callback, handler = std::move(handler)](Result<Reply> reply) {
-      const Task complete = [&] { (*callback)(std::move(reply)); };
-      if (!reply) return handler(reply.error(), complete);
-      if constexpr (requires { reply->rejection; }) {
-        if (reply->rejection) return handler(&*reply->rejection, complete);
-      }
-      handler(nullptr, complete);
-    });
+  // Moves from `reply` if `handler` completes the call.
+  template <typename Reply>
+  static void handle_reply(Result<Reply>& reply, const Callback<Reply>& callback, const AttemptHandler& handler) {
+    const Task complete = [&] { callback(std::move(reply)); };
+    if (!reply) return handler(reply.error(), complete);
+    if constexpr (requires { reply->rejection; }) {
+      if (reply->rejection) return handler(&*reply->rejection, complete);
+    }
+    handler(nullptr, complete);
   }
 
   std::function<void(const Destination&, Duration, AttemptHandler)> send_attempt;

@@ -11,6 +11,7 @@ namespace {
 // An owner must not lose its lease while it waits for a payload that it probably does not need.
 constexpr Duration kMaxOwnerPayloadTimeout = 2s;
 constexpr Duration kMinOwnerPayloadTimeout = 500ms;
+constexpr Duration kMinResendTimeout = 1s;
 
 ChangeClaimRequest make_change(ClaimRequest request) {
   ClaimOptions& options = request.options;
@@ -82,8 +83,10 @@ void ClaimCall::send_change() {
   change_.nonce += fmt::format("{:016x}", runtime.generate_random());
   change_.deadline = {};
   call_ = std::make_unique<client::IdOwnerCall>(session_, story_path_, change_.action == ClaimAction::kTake, deadline_);
-  call_->start_call<ChangeClaimRequest>(std::bind_front(&ClaimCall::make_attempt, this),
-                                        Callback<ChangeClaimReply>(std::bind_front(&ClaimCall::handle_reply, this)));
+  call_->start_call<ChangeClaimRequest, ChangeClaimReply>(
+      change_.action == ClaimAction::kRenew ? session_.get_renewal_rpc_client() : session_.get_rpc_client(),
+      std::bind_front(&ClaimCall::make_attempt, this), std::bind_front(&ClaimCall::handle_reply, this),
+      scope_.bind([this](const ChangeClaimReply& reply) { handle_rejection(reply.time); }));
 }
 
 ChangeClaimRequest ClaimCall::make_attempt(const client::IdOwnerCall::Target& target) {
@@ -97,6 +100,22 @@ ChangeClaimRequest ClaimCall::make_attempt(const client::IdOwnerCall::Target& ta
   return change_;
 }
 
+// The estimate of the cluster's time is wrong after a step of that time, or a suspension of this host.
+bool ClaimCall::has_wrong_deadline(Timestamp leader_time) const {
+  if (session_.get_time_until(deadline_) <= std::min(timeout_ / 2, kMinResendTimeout)) return false;
+  return leader_time > change_.deadline || leader_time + kMaxClaimDeadlineLead < change_.deadline;
+}
+
+void ClaimCall::handle_rejection(Timestamp leader_time) {
+  if (leader_time == Timestamp()) return;
+  session_.observe_cluster_time(leader_time);
+  if (!call_ || reply_ || change_.deadline == Timestamp() || leader_time <= change_.deadline ||
+      !has_wrong_deadline(leader_time))
+    return;
+  call_->has_unanswered_attempt() ? report_unknown_outcome("the cluster's time has stepped over the call's deadline")
+                                  : send_change();
+}
+
 void ClaimCall::handle_reply(Result<ChangeClaimReply> reply) {
   if (!reply) return handle_error(reply.error());
   session_.observe_cluster_time(reply->time, start_time_);
@@ -105,10 +124,7 @@ void ClaimCall::handle_reply(Result<ChangeClaimReply> reply) {
   if (may_hide_earlier_success(*reply)) {
     return report_unknown_outcome(reply->error ? error.message : "the claim has changed during a failover");
   }
-  // The estimate of the cluster's time was behind, as after a suspension of this host.
-  if (reply->error && error.code == ErrorCode::kUnavailable && reply->time > change_.deadline &&
-      session_.get_time_until(deadline_) > timeout_ / 2)
-    return send_change();
+  if (reply->error && error.code == ErrorCode::kUnavailable && has_wrong_deadline(reply->time)) return send_change();
   reply_ = *std::move(reply);
   if (error.code == ErrorCode::kDataLoss && change_.action == ClaimAction::kTake) return find_surviving_owner(error);
   if (reply_->error && is_retryable(error.code))

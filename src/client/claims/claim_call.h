@@ -48,6 +48,8 @@ class ClaimCall {
   void start_call();
   void send_change();
   ChangeClaimRequest make_attempt(const client::IdOwnerCall::Target& target);
+  bool has_wrong_deadline(Timestamp leader_time) const;
+  void handle_rejection(Timestamp leader_time);
   void handle_reply(Result<ChangeClaimReply> reply);
   bool may_hide_earlier_success(const ChangeClaimReply& reply) const;
   void find_surviving_owner(const Error& loss);

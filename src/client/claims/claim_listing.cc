@@ -63,7 +63,7 @@ void ClaimListing::read_table_page() {
   call_ = std::make_unique<client::IdOwnerCall>(session_, story_path_, /*creates_story=*/false,
                                                 session_.get_runtime().get_monotonic_time() + options_.timeout);
   call_->start_call<ListClaimsRequest>(
-      [request](const client::IdOwnerCall::Target&) { return request; },
+      session_.get_rpc_client(), [request](const client::IdOwnerCall::Target&) { return request; },
       Callback<ListClaimsReply>(std::bind_front(&ClaimListing::handle_table_page, this)));
 }
 

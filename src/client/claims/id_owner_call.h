@@ -27,18 +27,25 @@ class IdOwnerCall {
 
   IdOwnerCall(Session& session, std::string story_path, bool creates_story, MonotonicTime deadline);
 
-  // `make_request` runs for each attempt, once get_layout is valid. The result has no rejection. Call it once.
+  // `make_request` runs for each attempt, once get_layout is valid. The result has no rejection. `on_rejection` gets
+  // each rejected attempt's reply after this object has handled it, even if that has ended the call. Call it once.
   template <typename Request, typename Reply = typename Request::Reply>
-  void start_call(std::function<Request(const Target&)> make_request, Callback<Reply> callback) {
+  void start_call(RpcClient& rpc_client, std::function<Request(const Target&)> make_request, Callback<Reply> callback,
+                  std::function<void(const Reply&)> on_rejection = {}) {
     const auto shared_callback = std::make_shared<Callback<Reply>>(std::move(callback));
     report_error_ = [shared_callback](Error error) { (*shared_callback)(std::move(error)); };
-    send_attempt_ = [&rpc_client = session_.get_rpc_client(), shared_callback, make_request = std::move(make_request)](
-                        const Target& target, const Destination& destination, Duration timeout,
-                        ErasedRequest::AttemptHandler handler) {
+    send_attempt_ = [&rpc_client, shared_callback, make_request = std::move(make_request),
+                     on_rejection = std::move(on_rejection)](const Target& target, const Destination& destination,
+                                                             Duration timeout, ErasedRequest::AttemptHandler handler) {
       Request request = make_request(target);
       request.partition = target.shard.partition;
       request.shard = target.shard.id;
-      ErasedRequest::send_request(rpc_client, destination, request, timeout, shared_callback, std::move(handler));
+      const auto on_reply = [shared_callback, on_rejection, handler = std::move(handler)](Result<Reply> reply) {
+        const bool is_rejected = reply && reply->rejection;
+        ErasedRequest::handle_reply(reply, *shared_callback, handler);
+        if (is_rejected && on_rejection) on_rejection(*reply);
+      };
+      rpc_client.call(destination, request, timeout, on_reply);
     };
     resolve_story();
   }

@@ -73,7 +73,10 @@ void PayloadReader::finish_read(const Result<std::vector<LostRange>>& lost_range
     const auto contains_event = [time = key.second](const LostRange& range) {
       return range.start <= time && time < range.end;
     };
-    if (!lost_ranges || std::ranges::any_of(*lost_ranges, contains_event)) destination.status->complete = false;
+    // Only a payload can expire before its claim, unless the finish is from a release before 0.5.0.
+    const bool is_result = destination.field == &destination.status->result;
+    if (is_result || !lost_ranges || std::ranges::any_of(*lost_ranges, contains_event))
+      destination.status->complete = false;
   }
   reader_.reset();
   std::exchange(on_done_, {})();

@@ -13,7 +13,7 @@
 namespace storylog::client {
 
 // Adds their payloads and results to the statuses of one story's claims, from the session's cache or else from the
-// events. A status is incomplete if such an event cannot be read, unless it has expired.
+// events. A status is incomplete if such an event cannot be read, unless it is a take that has expired.
 class PayloadReader {
  public:
   PayloadReader(Session& session, std::string story_path) : session_(session), story_path_(std::move(story_path)) {}

@@ -11,6 +11,8 @@ namespace storylog::client {
 namespace {
 
 constexpr Duration kFutureTimestampRetryDelay = 100ms;
+// With less time left on the local clock, a passed deadline is an ordinary timeout.
+constexpr Duration kMinDeadlineExtension = 100ms;
 // Bounds the search for a request if each event of a run belongs to another shard.
 constexpr size_t kMaxBlockedBatchCount = 64;
 
@@ -282,6 +284,10 @@ std::optional<AppendQueue::Iterator> AppendQueue::find_batch(uint64_t id) {
 }
 
 std::optional<AppendQueue::Iterator> AppendQueue::select_batch(ShardId shard, MonotonicTime now) {
+  if (new_clock_offset_) {
+    if (std::ranges::any_of(shards_, &ShardCounts::in_flight_count)) return std::nullopt;
+    extend_deadlines();
+  }
   const ShardCounts counts = get_counts(shard);
   size_t remaining_count = counts.batch_count - counts.in_flight_count;
   size_t blocked_count = 0;
@@ -366,16 +372,65 @@ void AppendQueue::end_attempts(ShardId shard) {
   }
 }
 
+// The attempts that are in flight do not count.
+Timestamp AppendQueue::find_latest_unanswered_deadline(ShardId shard) const {
+  Timestamp deadline;
+  for (const AppendBatch& batch : batches_) {
+    const uint32_t in_flight_count = batch.state == BatchState::kInFlight ? 1 : 0;
+    if (batch.shard == shard && batch.delivery.unanswered_attempt_count > in_flight_count)
+      deadline = std::max(deadline, batch.delivery.deadline.cluster_time);
+  }
+  return deadline;
+}
+
+// In an ordered queue, no later event may have been stored while the batch was refused. A shared deadline
+// excludes that.
+bool AppendQueue::can_extend_deadline(const AppendBatch& batch, Timestamp latest_unanswered_deadline) const {
+  if (!options_.is_ordered || options_.shared_timeout || batch.appends.empty()) return true;
+  return batch.appends.front().index >= get_counts(batch.shard).stored_end_index &&
+         batch.delivery.deadline.cluster_time >= latest_unanswered_deadline;
+}
+
+// Returns whether the batch should be sent again because the cluster time has stepped over its deadline.
+bool AppendQueue::has_early_deadline(const AppendBatch& batch, const AppendReply& reply, MonotonicTime now) const {
+  const DeliveryState& delivery = batch.delivery;
+  if (reply.cluster_time <= delivery.deadline.cluster_time || state_ != State::kOpen ||
+      delivery.deadline.local_time - now < kMinDeadlineExtension)
+    return false;
+  const bool may_be_lost =
+      delivery.unanswered_attempt_count > 0 && reply.lost_through > std::max(delivery.id_horizon, Timestamp());
+  return !may_be_lost && can_extend_deadline(batch, find_latest_unanswered_deadline(batch.shard));
+}
+
+void AppendQueue::extend_deadlines() {
+  const Duration offset = std::exchange(new_clock_offset_, std::nullopt).value();
+  if (state_ != State::kOpen) return;  // No event may be stored after one that has timed out.
+  const auto extend_deadline = [offset](AppendDeadline& deadline) {
+    deadline.cluster_time = std::max(deadline.cluster_time, Timestamp(deadline.local_time.time_since_epoch() + offset));
+  };
+  for (const ShardCounts& counts : shards_) {
+    const Timestamp latest_unanswered_deadline = find_latest_unanswered_deadline(counts.shard);
+    for (AppendBatch& batch : batches_) {
+      if (batch.shard == counts.shard && can_extend_deadline(batch, latest_unanswered_deadline))
+        extend_deadline(batch.delivery.deadline);
+    }
+  }
+  extend_deadline(routed_deadline_);
+}
+
 Timestamp AppendQueue::apply_outcomes(Iterator batch, const AppendReply& reply,
                                       const std::optional<Error>& timeout_error, MonotonicTime now) {
   STORYLOG_CHECK(batch->state == BatchState::kQueued, "batch={}", batch->id);
   const DeliveryState& delivery = batch->delivery;
   std::optional<Iterator> deferred_batch;
   std::optional<Iterator> delayed_batch;
+  std::optional<Iterator> extended_batch;
+  const bool is_deadline_early = has_early_deadline(*batch, reply, now);
+  ShardCounts& counts = find_counts(batch->shard);
   const auto keep_event = [&](std::optional<Iterator>& target, const EventView& event, PendingAppend& append) {
     if (!target) target = insert_batch(batch, batch->create_sibling());
     (*target)->add_event(event, std::move(append));
-    ++find_counts(batch->shard).queued_event_count;
+    ++counts.queued_event_count;
   };
   prefetch_operation_ids(*batch);
   Timestamp highest_stamp;
@@ -393,7 +448,13 @@ Timestamp AppendQueue::apply_outcomes(Iterator batch, const AppendReply& reply,
         // definitive. The event is retried until it is stored, or its timestamp or deadline has passed.
         keep_event(delayed_batch, event, *append);
         (*delayed_batch)->retry_time = now + kFutureTimestampRetryDelay;
+      } else if (outcome.status == AppendStatus::kDeadlinePassed && is_deadline_early) {
+        keep_event(extended_batch, event, *append);
+        (*extended_batch)->delivery.unanswered_attempt_count = 0;
+        new_clock_offset_ = reply.cluster_time.time_since_epoch() - now.time_since_epoch();
       } else {
+        if (outcome.status == AppendStatus::kStored || delivery.unanswered_attempt_count > 0)
+          counts.stored_end_index = std::max(counts.stored_end_index, append->index + 1);
         if (event.timestamp == kUnstamped && may_name_keeper_stamp(outcome.status, timestamp, reply))
           highest_stamp = std::max(highest_stamp, timestamp);
         finish_event(event, *append, delivery, event.get_record_size(),
@@ -411,6 +472,10 @@ void AppendQueue::fail_batch(Iterator batch, const Error& error) {
     finish_event(event, append, batch->delivery, get_batched_size(event),
                  make_append_error(error, batch->delivery, std::string(event.operation_id)));
   };
+  if (batch->delivery.unanswered_attempt_count > 0 && is_routed(*batch) && !batch->appends.empty()) {
+    uint64_t& end_index = find_counts(batch->shard).stored_end_index;
+    end_index = std::max(end_index, batch->appends.back().index + 1);
+  }
   is_routed(*batch) ? batch->for_each_event(fail_event) : batch->for_each_unrouted_event(fail_event);
   erase_batch(batch);
 }
@@ -483,6 +548,7 @@ AppendQueue::Results AppendQueue::take_results() {
   if (!batches_.empty()) return {};
   std::ranges::sort(finished_appends_, {}, &FinishedAppend::index);
   if (state_ != State::kCancelled) state_ = State::kOpen;
+  new_clock_offset_.reset();
   return {std::exchange(finished_appends_, {}), stop_error_};
 }
 

@@ -33,6 +33,7 @@ struct ShardCounts {
   size_t in_flight_bytes = 0;
   uint32_t queued_event_count = 0;
   uint32_t offered_event_count = 0;  // Routed since the last attempt.
+  uint64_t stored_end_index = 0;     // Above that of each event that has its result and may have been stored.
 };
 
 struct FinishedAppend {
@@ -104,6 +105,7 @@ class AppendQueue {
   // These two return nullopt if there is no such batch.
   std::optional<Iterator> find_batch(uint64_t id);
   // Returns the batch that may be sent to `shard` next, after adding the later events that may share its request.
+  // After a step of the cluster time, there is none until all attempts have ended, and the deadlines are extended.
   std::optional<Iterator> select_batch(ShardId shard, MonotonicTime now);
   // Lists the first queued batches of `shard` that cannot grow.
   std::vector<Iterator> list_closed_batches(ShardId shard);
@@ -155,6 +157,10 @@ class AppendQueue {
   void assign_shards(Iterator batch, const ShardMap& shards);
   void queue_batch(Iterator batch, ShardId shard);
   bool try_merge_batch(Iterator batch, Iterator later_batch);
+  bool can_extend_deadline(const AppendBatch& batch, Timestamp latest_unanswered_deadline) const;
+  Timestamp find_latest_unanswered_deadline(ShardId shard) const;
+  bool has_early_deadline(const AppendBatch& batch, const AppendReply& reply, MonotonicTime now) const;
+  void extend_deadlines();
   void finish_event(const EventView& event, PendingAppend& append, const DeliveryState& delivery, size_t size_bytes,
                     AppendResult&& result);
   void handle_failure(ErrorCode code);
@@ -174,6 +180,8 @@ class AppendQueue {
   MonotonicTime deadline_;
   MonotonicTime deadline_reuse_limit_;
   AppendDeadline routed_deadline_;  // Of the last batch that was routed.
+  // Cluster time minus monotonic time, after a reply has shown that the deadlines in cluster time are too early.
+  std::optional<Duration> new_clock_offset_;
 };
 
 }  // namespace storylog::client

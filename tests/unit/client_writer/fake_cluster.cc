@@ -55,7 +55,7 @@ void FakeCluster::reshard_story(uint32_t shard_count) {
 }
 
 Timestamp FakeCluster::get_cluster_time() const {
-  return make_timestamp(1'800'000'000'000'000'000) + simulator.get_elapsed_time();
+  return make_timestamp(1'800'000'000'000'000'000) + simulator.get_elapsed_time() + clock_step;
 }
 
 PartitionRoute FakeCluster::get_route(PartitionId partition) const {

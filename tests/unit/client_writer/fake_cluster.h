@@ -54,6 +54,7 @@ struct FakeCluster {
   std::function<bool(const AppendRequest&)> loses_reply;  // The client gets kOutcomeUnknown instead.
   Duration commit_delay = 2ms;
   Duration tick{};
+  Duration clock_step{};
   Timestamp lost_through;
   bool serves_shard_lookups = false;
   bool routes_by_writer = false;  // Of the shards of later splits.

@@ -641,6 +641,31 @@ TEST_F(StoryWriterTest, ReportsTheLastCauseIfAKeeperFindsTheDeadlinePassed) {
   EXPECT_THAT(error.message, HasSubstr("timed out: the disk is full"));
 }
 
+TEST(ClockStepTest, EventsAreStoredInOrderAfterAStepBeyondTheirDeadlines) {
+  for (const auto& [shard_count, shares_deadline] : {std::pair(1, false), {4, false}, {1, true}, {4, true}}) {
+    WriterHarness harness;
+    harness.writer.emplace(harness.session, "chronicle/story", StoryWriterOptions{.shares_deadline = shares_deadline});
+    harness.reshard_story(shard_count);
+    harness.open_story();
+    harness.clock_step = 5min;
+    harness.append_in_separate_requests(5);
+    harness.append_numbered_events(100, 3);
+    EXPECT_LT(harness.wait_for_results(), 2s);
+    harness.expect_stored_once_in_run_order();
+  }
+}
+
+TEST_F(StoryWriterTest, EventThatALaterOneHasOvertakenAtAClockStepIsNotSentAgain) {
+  open_story();
+  clock_step = 20s;
+  append_event({"first"}, 10s);
+  simulator.run_for(10us);
+  append_event({"second"}, 1min);
+  wait_for_results();
+  EXPECT_EQ(results[1]->error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(events.back().payload, "second");
+}
+
 TEST_F(StoryWriterTest, RefusesATimestampInUnixSeconds) {
   const AppendError error = append_and_wait({.timestamp = make_timestamp(1'800'000'000)}).error();
   EXPECT_EQ(error.code, ErrorCode::kInvalidArgument);
