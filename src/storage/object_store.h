@@ -58,6 +58,9 @@ class ObjectStore {
   // On success the store claims that the object is durable. Some servers lose or truncate it nevertheless if their
   // power fails soon afterwards, so a caller reads it back later, before it deletes the source.
   virtual Result<void> put_object(const std::string& key, std::string_view content) = 0;
+  // Returns how many attempts of put_object have so far been repeated although the server may still execute them.
+  // It does not block.
+  virtual uint64_t get_abandoned_put_count() const { return 0; }
   // Returns exactly `size_bytes`, or kDataLoss if the object is shorter.
   virtual Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) = 0;
   // Makes the next read of the object bypass this machine's page cache. Succeeds if the object is absent.

@@ -16,6 +16,7 @@ class SimulatedObjectStore final : public ObjectStore {
 
   std::vector<Probe> make_probes(const std::string& put_key, const std::string& deleted_key) override;
   Result<void> put_object(const std::string& key, std::string_view content) override;
+  uint64_t get_abandoned_put_count() const override { return abandons_puts_ ? ++abandoned_put_count_ : 0; }
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override;
   Result<void> delete_object(const std::string& key) override;
   Result<std::vector<ObjectInfo>> list_objects(const std::string& prefix) override;
@@ -23,6 +24,8 @@ class SimulatedObjectStore final : public ObjectStore {
 
   // A request is lost with `probability`, and so is the reply to an executed put or delete. 1 is an outage.
   void set_error_probability(double probability) { error_probability_ = probability; }
+  // While it is set, every put appears to have succeeded only at a repeated attempt.
+  void set_abandons_puts(bool abandons_puts) { abandons_puts_ = abandons_puts; }
   // While it is set, every put fails.
   void set_full(bool is_full) { is_full_ = is_full; }
   // The put of a larger object fails, as in a nearly full store.
@@ -46,6 +49,8 @@ class SimulatedObjectStore final : public ObjectStore {
   SeededRandom& random_;
   double error_probability_ = 0;
   bool is_full_ = false;
+  bool abandons_puts_ = false;
+  mutable uint64_t abandoned_put_count_ = 0;
   size_t max_object_bytes_ = SIZE_MAX;
   size_t listing_count_ = 0;
   size_t read_count_ = 0;

@@ -230,7 +230,7 @@ void LossAdminService::mark_segments_lost(const std::string& path, const LossLim
     const std::optional<StoryRecord>& record = stored->record;
     if (!record) return callback({});
     const std::vector<NodeEndpoint> mergers = rank_mergers(record->story.id, context_.cluster.get_mergers(), 1);
-    if (mergers.empty()) return callback({});
+    if (mergers.empty()) return require_no_segments(record->story.id, callback);
     AbandonLostSegmentsRequest request{.story = record->story.id,
                                        .loss_time = limits.max_loss_time,
                                        .max_detection_time = limits.max_detection_time,
@@ -241,6 +241,18 @@ void LossAdminService::mark_segments_lost(const std::string& path, const LossLim
         [callback](const Result<EmptyReply>& reply) { callback(reply ? Result<void>() : reply.error()); });
   };
   read_record<StoryRecord>(context_.node.metadata, make_story_key(path), scope_.bind(on_read));
+}
+
+void LossAdminService::require_no_segments(StoryId story, const Callback<void>& callback) {
+  const auto on_read = [this, callback](const Result<std::optional<KeyValue>>& head) {
+    if (!head) return callback(head.error());
+    if (!*head) return callback({});
+    std::vector<std::string> names;
+    for (const NodeStatus& merger : context_.cluster.get_mergers()) names.push_back(merger.node.name);
+    callback(make_error(ErrorCode::kUnavailable, "no merger is live to check the story's segments; start {}",
+                        names.empty() ? "one" : fmt::to_string(fmt::join(names, ", "))));
+  };
+  context_.node.metadata.get_key(make_catalog_key(story), scope_.bind(on_read));
 }
 
 void LossAdminService::allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback) {

@@ -29,8 +29,10 @@ class LossAdminService {
                          const Callback<void>& callback);
   void accept_losses(const std::vector<std::string>& paths, const LossLimits& limits, const Callback<void>& callback);
   void accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
-  // Does nothing if there is no such story, or no merger.
+  // Does nothing if there is no such story.
   void mark_segments_lost(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
+  // Fails unless the story has published nothing, since only a merger can tell whether a segment is lost.
+  void require_no_segments(StoryId story, const Callback<void>& callback);
   void allow_claims(const std::string& path, Timestamp max_loss_time, const Callback<void>& callback);
   // Yields whether the story may have a lost range of which one of its shards has not learned.
   void check_unreported_loss(const StoryRecord& record, const std::function<void(bool)>& callback);

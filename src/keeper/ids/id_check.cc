@@ -17,6 +17,10 @@ const IdRecord* find_record(const std::map<uint32_t, IdRecord>& records, uint32_
   return found == records.end() ? nullptr : &found->second;
 }
 
+void extend_range(TimeRange& hull, const TimeRange& range) {
+  hull = {hull.end == Timestamp() ? range.start : std::min(hull.start, range.start), std::max(hull.end, range.end)};
+}
+
 }  // namespace
 
 void IdCheck::add_id(const StoredShard& shard, IdFingerprint fingerprint, std::optional<GeneratedId> generated_id) {
@@ -64,21 +68,24 @@ IdStep IdCheck::continue_check(const StoredShard& shard) {
 
 bool IdCheck::read_table(const StoredShard& shard, CheckedId& id) const {
   const IdMatch match = shard.ids->get_table().find_entries(id.fingerprint);
-  if (const IdRecord* original = select_unexpired(shard, id, match.event)) {
-    id.original = *original;
-    return false;
-  }
-  if (const IdRecord* original =
-          surviving_ids_ ? select_unexpired(shard, id, surviving_ids_->find_id(id.fingerprint)) : nullptr) {
-    id.original = *original;
-    return false;
+  const IdRecord* survivor = surviving_ids_ ? surviving_ids_->find_id(id.fingerprint) : nullptr;
+  for (const IdRecord* original : {match.event, survivor}) {
+    if (select_unexpired(shard, id, original) == nullptr) continue;
+    if (!may_be_given_up(shard, *original)) {
+      id.original = *original;
+      return false;
+    }
+    extend_range(id.registered_range, {original->timestamp, original->timestamp + 1ns});
   }
   if (match.registration == nullptr || !is_id_owner(shard.record.shard)) return true;
-  const TimeRange range = shard.ids->get_registration(*match.registration).range;
-  TimeRange& hull = id.registered_range;
-  hull = {hull.end == Timestamp() ? range.start : std::min(hull.start, range.start), std::max(hull.end, range.end)};
+  extend_range(id.registered_range, shard.ids->get_registration(*match.registration).range);
   if (is_registered_elsewhere(shard, id, match.registration)) id.step = IdStep::kResolve;
   return true;
+}
+
+// The command sets `last_loss_at` and trims the shard, but a pin or an earlier log entry can keep an id in the table.
+bool IdCheck::may_be_given_up(const StoredShard& shard, const IdRecord& record) const {
+  return shard.record.last_loss_at != Timestamp() && pin_ && record.timestamp < *pin_;
 }
 
 IdStep IdCheck::select_step(const StoredShard& shard, const CheckedId& id) const {
@@ -122,7 +129,8 @@ bool IdCheck::finish_resolution(const StoredShard& shard, const IdResolution& re
   uint32_t reply_index = 0;
   for (const auto& [index, bound] : resolution.indexes_and_bounds) {
     CheckedId& id = ids_[index];
-    if (const IdRecord* original = select_unexpired(shard, id, find_record(reply.originals, reply_index++))) {
+    const IdRecord* original = select_unexpired(shard, id, find_record(reply.originals, reply_index++));
+    if (original != nullptr && !may_be_given_up(shard, *original)) {
       STORYLOG_COVER("ids.original_at_registered_shard");
       id.original = *original;
     } else if (bound <= reply.passed_bound && reply.awaited_lost_through <= *pin_) {
@@ -197,7 +205,9 @@ const IdRecord* IdCheck::select_unexpired(const StoredShard& shard, const Checke
 }
 
 const IdRecord* IdCheck::find_original(const StoredShard& shard, const CheckedId& id) const {
-  return id.original ? &*id.original : select_unexpired(shard, id, shard.ids->get_table().find_id(id.fingerprint));
+  if (id.original) return &*id.original;
+  const IdRecord* original = select_unexpired(shard, id, shard.ids->get_table().find_id(id.fingerprint));
+  return original != nullptr && !may_be_given_up(shard, *original) ? original : nullptr;
 }
 
 Timestamp IdCheck::get_min_id_horizon(const StoredShard& shard) const {

@@ -23,7 +23,7 @@ struct CheckedId {
   IdStep step = IdStep::kDone;
   bool matches_filter = false;  // And was not searched yet.
   std::optional<IdRecord> original;
-  TimeRange registered_range;  // Covers the registrations seen so far, whose events may be in no filter.
+  TimeRange registered_range;  // Covers the registrations and doubtful events seen so far, which may be in no filter.
   Timestamp searched_through;  // The end of the part of that range that has no published original.
   Timestamp void_bound;        // Of the last registration under which nothing was or will be stored.
 };
@@ -93,6 +93,8 @@ class IdCheck {
 
  private:
   const IdRecord* select_unexpired(const StoredShard& shard, const CheckedId& id, const IdRecord* record) const;
+  // Returns whether `story accept-loss` may have given up the event, which only a search at the mergers can tell.
+  bool may_be_given_up(const StoredShard& shard, const IdRecord& record) const;
   // Both require that `id` has no original yet. The first returns false if the table has one.
   bool read_table(const StoredShard& shard, CheckedId& id) const;
   IdStep select_step(const StoredShard& shard, const CheckedId& id) const;

@@ -62,8 +62,9 @@ CatalogRecordPointer Catalog::find_newest_record(StoryId story) {
 }
 
 void Catalog::cache_mirrored_record(StoryId story, CatalogRecordPointer record, Revision revision) {
-  const Version* cached = mirrored_versions_.find(story);
-  if (cached != nullptr && cached->revision >= revision) return;
+  for (const Version* cached : {mirrored_versions_.find(story), cache_.find(story)}) {
+    if (cached != nullptr && cached->revision >= revision) return;
+  }
   const size_t weight = std::min(kRecordWeight + record->extents.size(), kMirroredExtentCount / 2);
   mirrored_versions_.insert(story, {.record = std::move(record), .revision = revision}, weight);
 }
@@ -84,8 +85,10 @@ void Catalog::read_records(const std::set<StoryId>& stories, Freshness freshness
   });
 }
 
-void Catalog::update_records(std::set<StoryId> stories, Mutation mutation, RecordsCallback callback) {
-  updates_.push_back({std::move(stories), std::move(mutation), std::move(callback)});
+void Catalog::update_records(std::set<StoryId> stories, Mutation mutation, RecordsCallback callback,
+                             std::vector<Transaction::Condition> conditions) {
+  STORYLOG_CHECK(conditions.empty() || stories.size() == 1, "story_count={}", stories.size());
+  updates_.push_back({std::move(stories), std::move(mutation), std::move(callback), std::move(conditions)});
   if (updates_.size() == 1) attempt_update();
 }
 
@@ -123,6 +126,9 @@ void Catalog::read_versions(const std::set<StoryId>& stories, Freshness freshnes
 
 void Catalog::cache_version(StoryId story, const Version& version) {
   highest_revision_ = std::max(highest_revision_, version.revision);
+  // An older state would return once `version` is evicted.
+  if (const Version* mirrored = mirrored_versions_.find(story); mirrored && mirrored->revision < version.revision)
+    mirrored_versions_.erase(story);
   const Version* cached = cache_.find(story);
   if (cached == nullptr || cached->revision < version.revision) {
     // Even a record that exceeds the capacity is cached, or each use would read all of its chunks.
@@ -157,6 +163,7 @@ std::vector<Catalog::Batch> Catalog::apply_mutation(const Versions& versions, Fr
     }
     check_catalog_edit(*version.record, record);
     CatalogWrite write = make_catalog_write(story, version, std::move(record));
+    std::ranges::copy(updates_.front().conditions, std::back_inserter(write.transaction.conditions));
     // A conflict fails the whole transaction, and chunks can fill one.
     const bool needs_own_batch = has_other_writers || write.transaction.writes.size() > 1;
     if (shared_batch.transaction.conditions.size() + write.transaction.conditions.size() >

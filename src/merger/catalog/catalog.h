@@ -48,8 +48,9 @@ class Catalog {
   void read_records(const std::set<StoryId>& stories, Freshness freshness, const RecordsCallback& callback);
 
   // Updates each record atomically, many to a transaction, and yields their current states. The update of an
-  // omitted story may still commit later.
-  void update_records(std::set<StoryId> stories, Mutation mutation, RecordsCallback callback);
+  // omitted story may still commit later. Each transaction also requires `conditions`, which need a single story.
+  void update_records(std::set<StoryId> stories, Mutation mutation, RecordsCallback callback,
+                      std::vector<Transaction::Condition> conditions = {});
 
  private:
   using Version = CatalogVersion;
@@ -58,6 +59,7 @@ class Catalog {
     std::set<StoryId> remaining_stories;
     Mutation mutation;
     RecordsCallback callback;
+    std::vector<Transaction::Condition> conditions;
     CatalogRecords results;
     int attempt_count = 0;
   };

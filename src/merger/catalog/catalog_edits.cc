@@ -8,6 +8,9 @@
 namespace storylog {
 namespace {
 
+constexpr size_t kMaxLossBoundCount = 64;
+constexpr size_t kMaxAbandonedRangeCount = 256;
+
 using ExtentIterator = std::vector<Extent>::const_iterator;
 
 void replace_extents(CatalogRecord& record, ExtentIterator first, ExtentIterator last, const Extent& replacement) {
@@ -25,6 +28,14 @@ bool is_contiguous(const CatalogRecord& record) {
 
 std::span<const Extent> omit_expired_extents(std::span<const Extent> extents, const CatalogRecord& record) {
   return {std::ranges::upper_bound(extents, record.expired_through, {}, &Extent::end), extents.end()};
+}
+
+// Keeps `ranges` ascending, and joins those that overlap or touch.
+void insert_range(std::vector<TimeRange>& ranges, TimeRange range) {
+  const auto first = std::ranges::lower_bound(ranges, range.start, {}, &TimeRange::end);
+  const auto last = std::ranges::upper_bound(ranges, range.end, {}, &TimeRange::start);
+  if (first < last) range = {std::min(range.start, first->start), std::max(range.end, last[-1].end)};
+  ranges.insert(ranges.erase(first, last), range);
 }
 
 std::pair<uint8_t, uint8_t> get_rank(const Extent& extent) {
@@ -78,8 +89,21 @@ void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& reco
                  record.ids_expired_through);
 }
 
+void add_loss_bound(CatalogRecord& record, TimeRange range) {
+  std::vector<TimeRange>& bounds = record.loss_bounds;
+  if (bounds.empty() && record.lost_through > record.expired_through)
+    bounds.push_back({record.expired_through, record.lost_through});
+  insert_range(bounds, range);
+  if (bounds.size() > kMaxLossBoundCount) insert_range(bounds, {bounds[0].start, bounds[1].end});
+}
+
 void record_loss(CatalogRecord& record, const Extent& extent) {
   if (!extent.is_lost) return;
+  add_loss_bound(record, {extent.start, extent.end});
+  if (std::vector<TimeRange>& ranges = record.abandoned_ranges; !extent.file) {
+    insert_range(ranges, {extent.start, extent.end});
+    if (ranges.size() > kMaxAbandonedRangeCount) ranges.erase(ranges.begin());
+  }
   record.lost_through = std::max(record.lost_through, extent.end);
   record.last_loss_at = std::max(record.last_loss_at, extent.last_loss_at);
 }
@@ -117,10 +141,16 @@ bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> ex
     if (stored == record.extents.end() || *stored != extent) continue;
     edit_start = edit_start.value_or(extent.start);
     *stored = make_lost_extent(extent.start, extent.end);
-    record.lost_through = std::max(record.lost_through, extent.end);
+    record_loss(record, *stored);
   }
   if (edit_start) ++record.abandonment_count;
   return edit_start.has_value();
+}
+
+bool may_refer_to_extent(const CatalogRecord& record, const Extent& extent) {
+  if (extent.end <= record.expired_through) return false;
+  const std::span<const Extent> extents = find_extents_from(record.extents, extent.end - 1ns);
+  return !extents.empty() && (extents.front() == extent || extents.front().level > extent.level);
 }
 
 bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest) {
@@ -166,6 +196,8 @@ bool expire_extents(CatalogRecord& record, Timestamp timestamp) {
   record.expired_through = timestamp;
   record.merged_through = std::max(record.merged_through, timestamp);
   std::erase_if(record.extents, [&](const Extent& extent) { return extent.end <= timestamp; });
+  for (std::vector<TimeRange>* ranges : {&record.loss_bounds, &record.abandoned_ranges})
+    std::erase_if(*ranges, [&](const TimeRange& range) { return range.end <= timestamp; });
   return true;
 }
 

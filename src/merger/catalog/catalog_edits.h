@@ -34,7 +34,9 @@ void check_catalog_edit(const CatalogRecord& previous, const CatalogRecord& reco
 // Publishes a segment that starts exactly at record.merged_through.
 bool append_extent(CatalogRecord& record, const Extent& extent);
 
-// Raises `lost_through` and `last_loss_at` if `extent` is lost.
+// Adds `range`, which may contain a lost extent, to `loss_bounds`.
+void add_loss_bound(CatalogRecord& record, TimeRange range);
+// Updates the fields that describe the record's losses, if `extent` is lost.
 void record_loss(CatalogRecord& record, const Extent& extent);
 
 // Publishes a copy in place of the merged extents with the same range, of which the first is in copy.source_file.
@@ -50,6 +52,9 @@ struct LoadedManifest {
 // A lost manifest must be in both, and is only replaced by its extents.
 bool replace_with_lost_extents(CatalogRecord& record, std::span<const Extent> extents,
                                std::span<const LoadedManifest> manifests);
+
+// Returns false if `record` proves that it no longer refers to the segment or manifest at `extent`.
+bool may_refer_to_extent(const CatalogRecord& record, const Extent& extent);
 
 // Replaces `manifest` by its extents.
 bool expand_manifest(CatalogRecord& record, const LoadedManifest& manifest);

@@ -237,6 +237,10 @@ CatalogRecord rebuild_catalog_record(StoryId story, CatalogRecord record, const 
     if (extent == nullptr && empty_range.contains(point->first))
       extents.back() = {.start = point->first, .end = end, .empty_through = end};
   }
+  for (const Extent& extent : extents) {
+    if (extent.level > 0 && !extent.excludes_loss && std::ranges::count(record.extents, extent) == 0)
+      add_loss_bound(record, {extent.start, extent.end});
+  }
   record.extents.assign(extents.rbegin(), extents.rend());
   for (const Extent& extent : extents) {
     record.ids_expired_through = std::max(record.ids_expired_through, extent.ids_expired_through);

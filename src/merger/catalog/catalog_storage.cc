@@ -51,6 +51,8 @@ Result<CatalogVersion> assemble_version(StoryId story, const Entries& entries, c
   record->ids_expired_through = head->ids_expired_through;
   record->max_id_lead = head->max_id_lead;
   record->abandonment_count = head->abandonment_count;
+  record->loss_bounds = head->loss_bounds;
+  record->abandoned_ranges = head->abandoned_ranges;
   record->id_slice_bits = head->id_slice_bits;
   const auto add_extents = [&](Extents extents) { std::ranges::copy(extents, std::back_inserter(record->extents)); };
   const std::map<uint64_t, Extents> known_chunks = index_chunks(known);
@@ -166,6 +168,8 @@ CatalogWrite make_catalog_write(StoryId story, const CatalogVersion& previous, C
   head.ids_expired_through = record.ids_expired_through;
   head.max_id_lead = record.max_id_lead;
   head.abandonment_count = record.abandonment_count;
+  head.loss_bounds = record.loss_bounds;
+  head.abandoned_ranges = record.abandoned_ranges;
   head.id_slice_bits = record.id_slice_bits;
   head.totals = count_retained_events(record);
   CatalogWrite write{.transaction = {.conditions = {{make_catalog_key(story), previous.revision}}},

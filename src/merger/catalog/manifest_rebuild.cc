@@ -77,15 +77,46 @@ Result<std::vector<Extent>> select_extents(ObjectStore& store, StoryId story, co
   }
 }
 
+// Returns whether `extents` have more events than `manifest` listed. Only a pack's totals are always complete.
+bool has_unlisted_events(const std::vector<Extent>& extents, const Extent& manifest) {
+  uint64_t event_count = 0;
+  for (const Extent& extent : extents) event_count += extent.event_count;
+  return manifest.is_pack() && !manifest.excludes_loss && event_count > manifest.event_count;
+}
+
+// The objects of a range that was given up remain for a while, and the ids of their events may have been stored again.
+// Blocks.
+Result<std::vector<Extent>> select_listed_extents(ObjectStore& store, StoryId story, const Extent& manifest,
+                                                  const CatalogRecord& record, std::vector<Extent> candidates) {
+  std::erase_if(candidates, [&](const Extent& extent) {
+    return std::ranges::any_of(record.abandoned_ranges, [&](const TimeRange& range) {
+      return is_overlapping(extent, make_lost_extent(range.start, range.end));
+    });
+  });
+  Result<std::vector<Extent>> extents = select_extents(store, story, manifest, record.expired_through, candidates);
+  if (!extents || record.abandonment_count == 0 || !has_unlisted_events(*extents, manifest)) return extents;
+  // `abandoned_ranges` lacks the range, but only a damaged pack can have been given up.
+  for (Extent& extent : *extents) {
+    const Result<bool> is_intact = extent.file && extent.level == 0 ? is_archived_file_intact(store, extent) : true;
+    if (!is_intact) return is_intact.error();
+    if (!*is_intact) extent = make_lost_extent(extent.start, extent.end);
+  }
+  if (!has_unlisted_events(*extents, manifest)) return extents;
+  return make_error(ErrorCode::kDataLoss,
+                    "cannot rebuild manifest {}: the archive has objects of a range in [{}, {}) that was given up "
+                    "earlier; delete those, and repeat the command",
+                    make_archive_key(manifest), manifest.start, manifest.end);
+}
+
 }  // namespace
 
-void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifest, Timestamp expired_through,
+void rebuild_manifest_extents(Tiers& tiers, StoryId story, const Extent& manifest, const CatalogRecordPointer& record,
                               const Callback<std::vector<Extent>>& callback) {
   const auto select_from = [=, &tiers](Result<std::vector<Extent>> candidates) {
     if (!candidates) return callback(candidates.error());
     tiers.archive.run_maintenance_job<std::vector<Extent>>(
         [=, extents = std::move(*candidates)](ObjectStore& store) {
-          return select_extents(store, story, manifest, expired_through, extents);
+          return select_listed_extents(store, story, manifest, *record, extents);
         },
         callback);
   };

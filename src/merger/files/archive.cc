@@ -45,8 +45,11 @@ void Archive::handle_failure(const Error& error) {
 void Archive::upload_file(std::function<EncodedUpload()> encode, const Callback<UploadDigest>& callback) {
   auto job = [this, encode = std::move(encode)]() -> Result<UploadDigest> {
     const EncodedUpload upload = encode();
+    const uint64_t abandoned_put_count = store_->get_abandoned_put_count();
     if (auto written = write_upload(*store_, upload); !written) return written.error();
-    return compute_upload_digest(upload);
+    UploadDigest digest = compute_upload_digest(upload);
+    digest.may_be_put_again = store_->get_abandoned_put_count() != abandoned_put_count;
+    return digest;
   };
   if (!find_problem()) upload_error_.reset();
   ++running_upload_count_;

@@ -88,7 +88,8 @@ void MirrorBarrier::release_waiters() {
   });
 }
 
-// An object that replaces a lost one is young again, so only those of the first listing count.
+// An object that replaces a lost one is young again, so only those of the first listing count. So is one that an
+// abandoned put of its writer overwrites, which takes up to a grace period and does not show in a listing.
 void MirrorBarrier::confirm_after_grace_period(Listing listing, Waiters deletions) {
   const auto list_kept_objects = [first = std::move(listing)](ObjectStore& store) {
     Result<Listing> second = list_mirror_keys(store);
@@ -106,7 +107,7 @@ void MirrorBarrier::confirm_after_grace_period(Listing listing, Waiters deletion
     waiters_.merge(*waiters);
     if (!is_polling_) schedule_poll();
   };
-  grace_timer_.schedule_task(context_.options.archive_grace,
+  grace_timer_.schedule_task(2 * context_.options.archive_grace,
                              [=, this] { archive_.run_maintenance_job<Listing>(list_kept_objects, on_listed); });
 }
 

@@ -20,7 +20,7 @@ class MirrorBarrier {
   // call. That normally takes up to 30 s. It waits through outages, so the caller must bound its pending calls.
   void wait_until_mirrored(Task on_mirrored);
 
-  // Like wait_until_mirrored, but the mirror objects with those changes must also have lasted for tiers.archive_grace:
+  // Like wait_until_mirrored, but the mirror objects with those changes must also have lasted for two grace periods:
   // a power loss of the archive can drop younger ones and keep a later deletion.
   // It does not wait for a mirror that a full archive has stopped, because only a deletion can end that state.
   void wait_until_deletable(Task on_deletable);

@@ -4,6 +4,8 @@
 #include "core/logging.h"
 #include "core/units.h"
 #include "merger/files/file_summary.h"
+#include "merger/files/segment_repair.h"
+#include "merger/files/stored_files.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_writer.h"
 
@@ -70,6 +72,22 @@ Result<void> verify_upload(ObjectStore& store, std::span<const UploadDigest::Obj
     if (auto valid = bytes ? verify_checksum(object.key, *bytes, hash) : bytes.error(); !valid) return valid;
   }
   return {};
+}
+
+Result<void> repair_pack_object(ObjectStore& store, const StoryDescriptor& story, const Extent& pack) {
+  const Result<bool> is_intact = is_archived_file_intact(store, pack);
+  if (!is_intact) return is_intact.error();
+  if (*is_intact) return {};
+  if (pack.level > 0) return restore_manifest_object(store, pack);
+  const std::string key = make_archive_key(pack);
+  Result<std::string> bytes = store.read_object(key, 0, pack.bytes.size_bytes);
+  Result<EncodedSegment> segment = bytes ? verify_or_repair_segment(std::move(*bytes), story.id, pack) : bytes.error();
+  if (!segment) return segment.error();
+  SegmentFileDraft draft{std::move(segment->bytes), {.file = pack.file, .stories = {story}}};
+  draft.table.entries.push_back({story.id, pack});
+  draft.finish_content();
+  STORYLOG_LOG(kWarning, "repairing archive object {}, whose events are intact", key);
+  return store.put_object(key, draft.content + encode_file_trailer(draft.table));
 }
 
 const ObjectInfo* ListedPack::find_object(std::string_view suffix) const {

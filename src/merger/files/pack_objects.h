@@ -40,12 +40,17 @@ struct UploadDigest {
 
   SegmentFileTable table;
   std::vector<Object> objects;
+  bool may_be_put_again = false;  // By a request that the store has abandoned.
 };
 
 UploadDigest compute_upload_digest(const EncodedUpload& upload);
 
 // Reads the objects whole, bypassing the page cache. Returns kDataLoss if one is missing or has other bytes.
 Result<void> verify_upload(ObjectStore& store, std::span<const UploadDigest::Object> objects);
+
+// Does nothing if the object of the published `pack` is intact. Otherwise it puts the object again with the sections
+// and the table that follow from its events, or returns kDataLoss if those are damaged. Blocks.
+Result<void> repair_pack_object(ObjectStore& store, const StoryDescriptor& story, const Extent& pack);
 
 struct ListedPack {
   Extent name;                      // See parse_pack_key. The table has the whole extent.

@@ -33,7 +33,8 @@ void UploadConfirmer::upload_file(std::function<EncodedUpload(SegmentFileId)> en
   archive_.upload_file(std::bind_front(std::move(encode), file), [this, file, callback](Result<UploadDigest> digest) {
     if (!digest) return callback(digest.error());
     uploads_.emplace(file, Upload{std::move(digest->objects), successive_loss_count_});
-    schedule_read(file, context_.options.archive_grace);
+    // An abandoned request may take one grace period to be executed, and the object then needs another.
+    schedule_read(file, (digest->may_be_put_again ? 2 : 1) * context_.options.archive_grace);
     callback(std::move(digest->table));
   });
 }

@@ -47,24 +47,27 @@ void EventIdScanner::continue_search(StoryId story, Search search) {
   const Timestamp end =
       std::clamp(search.position.timestamp + kMinReadDuration, required_end, search.query.published_through);
   const ReadKey key = starts_read ? ReadKey(story, search.position, end) : shared->first;
+  const auto start_read = std::bind_front(&EventIdScanner::read_page, this, key, search.query.abandonment_count);
   // The error of another search's read may not concern this position.
   auto on_read = [this, story, starts_read, search = std::move(search)](const Result<void>& read) mutable {
     if (read || !starts_read) return continue_search(story, std::move(search));
     if (read.error().code == ErrorCode::kDataLoss) return skip_lost_range(story, std::move(search), read.error());
     search.callback(read.error());
   };
-  reads_.join_request(key, std::bind_front(&EventIdScanner::read_page, this, key), std::move(on_read));
+  reads_.join_request(key, start_read, std::move(on_read));
 }
 
-void EventIdScanner::read_page(const ReadKey& key, const Callback<void>& callback) {
+void EventIdScanner::read_page(const ReadKey& key, uint64_t abandonment_count, const Callback<void>& callback) {
   ReadTierRequest request{.includes_lost_ranges = true};
   std::tie(request.story, request.position, request.end) = key;
-  scans_.read_page(request, [this, request, callback](const Result<TierPage>& page) {
+  scans_.read_page(request, [=, this](const Result<TierPage>& page) {
     if (!page) return callback(page.error());
     if (page->next_position <= request.position) {
       return callback(make_error(ErrorCode::kUnavailable, "story {} is not published at {}", request.story,
                                  request.position.timestamp));
     }
+    if (page->record->abandonment_count < abandonment_count)
+      return callback(Error{ErrorCode::kUnavailable, "the cached catalog record lacks an accepted loss"});
     cache_page(request.story, request.position, *page);
     callback({});
   });
@@ -90,6 +93,7 @@ bool EventIdScanner::search_cached_pages(StoryId story, Search& search) const {
     search.position = std::max(search.position, StoryPosition{candidates.front().start});
     const auto page = pages_.upper_bound({story, search.position});
     if (page == pages_.end() || page->first.first != story || page->second.start > search.position) return false;
+    if (page->second.abandonment_count < search.query.abandonment_count) return false;
     search.position = page->first.second;
     const std::vector<IdRecord>& records = page->second.records;
     std::erase_if(candidates, [&](const IdCandidate& candidate) {
@@ -118,7 +122,7 @@ void EventIdScanner::cache_page(StoryId story, const StoryPosition& start, const
   cached_bytes_ += eviction_order_.emplace_back(key, estimate_size_bytes(records)).second;
   // A page that ends inside the new one would hide it from search_cached_pages.
   pages_.erase(pages_.upper_bound({story, start}), pages_.upper_bound(key));
-  pages_.emplace(key, Page{start, std::move(records)});
+  pages_.emplace(key, Page{start, std::move(records), page.record->abandonment_count});
 }
 
 }  // namespace storylog

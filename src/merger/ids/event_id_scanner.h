@@ -21,7 +21,8 @@ struct IdCandidate {
 struct IdQuery {
   std::vector<IdCandidate> candidates;  // Their ranges are not empty, and end at or below `published_through`.
   Timestamp published_through;
-  MonotonicTime deadline;  // No page is read for the query after it.
+  MonotonicTime deadline;          // No page is read for the query after it.
+  uint64_t abandonment_count = 0;  // A page from a record with a lower one may have events that were given up.
 };
 
 // Finds ids by reading published events. It caches the ids of each page, and a search waits for a read that may cover
@@ -36,7 +37,8 @@ class EventIdScanner {
  private:
   struct Page {
     StoryPosition start;
-    std::vector<IdRecord> records;  // Sorted by fingerprint and timestamp.
+    std::vector<IdRecord> records;   // Sorted by fingerprint and timestamp.
+    uint64_t abandonment_count = 0;  // Of the record with which it was read.
   };
   struct Search {
     IdQuery query;  // With the unresolved candidates, sorted by start.
@@ -50,7 +52,7 @@ class EventIdScanner {
   void continue_search(StoryId story, Search search);
   // Returns whether the search is complete. Otherwise no cached page contains its position.
   bool search_cached_pages(StoryId story, Search& search) const;
-  void read_page(const ReadKey& key, const Callback<void>& callback);
+  void read_page(const ReadKey& key, uint64_t abandonment_count, const Callback<void>& callback);
   void skip_lost_range(StoryId story, Search search, const Error& loss);
   void cache_page(StoryId story, const StoryPosition& start, const TierPage& page);
 

@@ -22,6 +22,11 @@ Timestamp IdSliceState::get_indexed_through() const {
   return indexed_through;
 }
 
+bool IdSliceState::may_be_lost(Timestamp timestamp) const {
+  if (loss_bounds.empty()) return timestamp < lost_through.value_or(Timestamp::max());
+  return std::ranges::any_of(loss_bounds, [&](const TimeRange& bound) { return bound.contains(timestamp); });
+}
+
 IdIndex::IdIndex(const MergerContext& context)
     : context_(context),
       directory_(context.runtime.get_file_system(), context.data_directory),
@@ -63,6 +68,9 @@ std::set<StoryId> IdIndex::list_stories() const {
 
 void IdIndex::apply_record(StoryId story, const CatalogRecord& record) {
   IdSliceState& state = story_states_[story];
+  if (!state.lost_through || record.lost_through > *state.lost_through ||
+      record.abandonment_count > state.abandonment_count)
+    state.loss_bounds = record.loss_bounds;
   state.expired_through = std::max(state.expired_through, record.expired_through);
   state.lost_through = std::max(state.lost_through.value_or(Timestamp()), record.lost_through);
   state.abandonment_count = std::max(state.abandonment_count, record.abandonment_count);

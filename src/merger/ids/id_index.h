@@ -19,7 +19,10 @@ struct IdSliceState {
   std::optional<Timestamp> lost_through;  // Absent until it has seen one.
   uint8_t story_slice_bits = 0;
   uint64_t abandonment_count = 0;
+  std::vector<TimeRange> loss_bounds;
 
+  // Returns whether an indexed event at `timestamp` may have become part of a lost range, which frees its id.
+  bool may_be_lost(Timestamp timestamp) const;
   // Returns the time below which the files have every unexpired, indexed id.
   Timestamp get_indexed_through() const;
 };

@@ -25,7 +25,8 @@ CatalogRecord copy_with_newest_extents(const CatalogRecord& record, ExtentSelect
           .extents = {first, record.extents.end()},
           .lost_through = record.lost_through,
           .id_slice_bits = record.id_slice_bits,
-          .abandonment_count = record.abandonment_count};
+          .abandonment_count = record.abandonment_count,
+          .loss_bounds = record.loss_bounds};
 }
 
 std::vector<IdSlice> list_current_slices(const CatalogRecords& records) {

@@ -1,6 +1,8 @@
 #include "merger/ids/id_service.h"
 
 #include "core/coverage.h"
+#include "merger/read/record_refresher.h"
+#include "runtime/post_result.h"
 
 namespace storylog {
 namespace {
@@ -43,6 +45,7 @@ IdService::IdService(Tiers& tiers, IdIndex& index, IdIndexer& indexer, IdArchive
       scanner_(tiers, scans),
       search_pool_(tiers.runtime.create_worker_pool("id-search", kSearchThreadCount)),
       filter_pool_(tiers.runtime.create_worker_pool("id-filter", 1)) {
+  losses.set_record_observer(std::bind_front(&IdIndex::apply_record, &index));
   tiers.server.register_handler<FindIdsRequest>(std::bind_front(&IdService::find_ids, this));
   tiers.server.register_handler<ReadIdsRequest>(std::bind_front(&IdService::read_ids, this));
   tiers.server.register_handler<GetIdFilterRequest>(
@@ -121,7 +124,7 @@ void IdService::attempt_read(const IdSearch& search, Freshness freshness, Monoto
     if (status == IdSearchStatus::kNotIndexed || lookup.candidates.empty())
       return callback(Error{ErrorCode::kUnavailable, "an id file must be rebuilt"});
     scanner_.find_ids(
-        story, {std::move(lookup.candidates), lookup.search.range.end, deadline},
+        story, {std::move(lookup.candidates), lookup.search.range.end, deadline, lookup.state.abandonment_count},
         [this, story, result = lookup.result, callback](const Result<std::vector<IdRecord>>& records) mutable {
           if (!records) return callback(records.error());
           if (!records->empty()) STORYLOG_COVER("ids.found_in_events");
@@ -153,23 +156,28 @@ void IdService::search_evicted_files(const IdSearch& search, MonotonicTime deadl
 
 // The indexer and the scanner use the catalog's cached record, which may have been replaced during the search.
 void IdService::finish_read(StoryId story, IdSearchResult result, const Callback<IdSearchResult>& callback) {
-  auto on_record = [=, this, result = std::move(result)](const Result<CatalogRecordPointer>& record) mutable {
-    if (!record) return callback(record.error());
-    result.abandonment_count = std::max(index_.get_state({story}).abandonment_count, (*record)->abandonment_count);
-    callback(std::move(result));
-  };
-  tiers_.catalog.read_record(story, Freshness::kCached, std::move(on_record));
+  const CatalogRecordPointer record = tiers_.catalog.find_newest_record(story);
+  result.abandonment_count =
+      std::max(index_.get_state({story}).abandonment_count, record ? record->abandonment_count : 0);
+  callback(std::move(result));
 }
 
 void IdService::prepare_index(IdSlice slice, Timestamp end, Freshness freshness, const Callback<void>& callback) {
-  tiers_.catalog.read_record(slice.story, freshness, [=, this](const Result<CatalogRecordPointer>& record) {
+  const auto on_record = [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return callback(record.error());
     index_.apply_record(slice.story, **record);
     if (slice.bit_count < index_.get_state(slice).story_slice_bits) return callback({});
     if (indexer_.has_long_transfer(slice) && index_.get_state(slice).get_indexed_through() < end)
       return callback(Error{ErrorCode::kUnavailable, "the id files are being copied from another merger"});
     indexer_.extend_index(slice, end, tiers_.get_monotonic_time() + kIdRequestTimeout / 2, callback);
-  });
+  };
+  if (freshness == Freshness::kCurrent || tiers_.catalog.find_newest_record(slice.story))
+    return tiers_.catalog.read_record(slice.story, freshness, on_record);
+  // Retries must not need etcd, also after the record's eviction. The index has learned of every accepted loss.
+  const IdSliceState state = index_.get_state(slice);
+  if (state.lost_through && state.get_indexed_through() >= end)
+    return post_result(tiers_.runtime, callback, Result<void>());
+  refresh_catalog_record(tiers_, slice.story, on_record);
 }
 
 void IdService::send_filter_part(const GetIdFilterRequest& request, const Responder<GetIdFilterReply>& responder) {
@@ -249,8 +257,6 @@ IdSearchStatus IdService::run_lookup(Lookup& lookup) const {
 // An id repeats if it was used again after its event expired or was lost, so the newest location decides.
 Result<void> IdService::search_id_files(Lookup& lookup) const {
   const IdSearch& search = lookup.search;
-  // An event may have become part of a lost range after it was indexed. Its id is then free again.
-  const Timestamp lost_through = lookup.state.lost_through.value_or(Timestamp::max());
   std::vector<IdFingerprint> remaining_ids(search.ids.size());
   std::ranges::transform(search.ids, remaining_ids.begin(), &SearchedId::fingerprint);
   std::ranges::sort(remaining_ids, {}, make_id_key);
@@ -263,7 +269,7 @@ Result<void> IdService::search_id_files(Lookup& lookup) const {
       const Timestamp timestamp = (--location)->timestamp;
       const bool is_confirmed = location->is_confirmed();
       if (!search.range.contains(timestamp) || (is_confirmed && location->get_fingerprint() != fingerprint)) continue;
-      if (is_confirmed && timestamp >= lost_through) {
+      if (is_confirmed && !lookup.state.may_be_lost(timestamp)) {
         lookup.result.records.push_back({fingerprint, timestamp, location->content_checksum});
         if (search.finds_all_events) continue;
         return true;

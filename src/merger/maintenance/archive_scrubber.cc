@@ -95,11 +95,14 @@ void ArchiveScrubber::run_next_check() {
   transfer_losses();
   const MonotonicTime now = tiers_.get_monotonic_time();
   if (has_new_losses_ || (has_new_position_ && now >= next_save_time_)) save_state();
-  if (!urgent_checks_.empty()) next_recheck_time_ = now + kRecheckInterval;
+  // Readers of a lost range keep adding urgent checks, which must not delay the end of a report.
+  if (std::ranges::any_of(urgent_checks_, &Check::is_recheck)) next_recheck_time_ = now + kRecheckInterval;
   if (now >= next_recheck_time_) {
-    for (const auto& [entry, path] : state_.losses) urgent_checks_.push_back({entry.story, {}, {}, entry.extent});
+    next_recheck_time_ = now + kRecheckInterval;
+    for (const auto& [entry, path] : state_.losses)
+      urgent_checks_.push_front({entry.story, {}, {}, entry.extent, 0, {}, true});
     for (const auto& [entry, cause] : read_failures_)
-      urgent_checks_.push_back({entry.story, {}, {}, entry.extent, kMaxFailureCount - 1});
+      urgent_checks_.push_front({entry.story, {}, {}, entry.extent, kMaxFailureCount - 1, {}, true});
   }
   const bool can_read =
       (!tiers_.archive.is_configured() || tiers_.archive.get_status()) && tiers_.directory.is_live(tiers_.self.disk);

@@ -49,7 +49,8 @@ class ArchiveScrubber {
     Timestamp end = Timestamp::max();
     std::optional<Extent> extent;
     int failure_count = 0;
-    Duration time_budget{};  // Its share of the pass's interval.
+    Duration time_budget{};   // Its share of the pass's interval.
+    bool is_recheck = false;  // Of a reported extent.
   };
   struct ReadFailure {
     SegmentFileEntry entry;

@@ -7,9 +7,13 @@
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/manifest_rebuild.h"
+#include "merger/files/pack_objects.h"
 #include "merger/ids/id_notifier.h"
+#include "merger/maintenance/loss_notification.h"
+#include "metadata/keys.h"
 #include "metadata/merger_ranking.h"
 #include "runtime/concurrent_loop.h"
+#include "schema/protocol/lookup_messages.h"
 #include "storage/segment/segment_reader.h"
 
 namespace storylog {
@@ -22,6 +26,7 @@ constexpr size_t kMaxForwardCount = 3;
 // These bound a request's duration. A segment that cannot be archived is among the oldest of the merged tier.
 constexpr uint64_t kMaxVerifiedBytes = 1024 * kMiB;
 constexpr size_t kMaxManifestSegmentCount = 256;
+constexpr size_t kMaxComparedMergerCount = Transaction::kMaxOperationCount - 2;  // The record has two conditions.
 
 bool is_data_loss(const Result<void>& result) { return !result && result.error().code == ErrorCode::kDataLoss; }
 
@@ -37,7 +42,9 @@ struct LostSegmentService::Search {
 
   AbandonLostSegmentsRequest request;
   Responder<EmptyReply> responder;
-  Timestamp expired_through;
+  CatalogRecordPointer record;
+  std::set<IncarnationId> initial_mergers;  // A holder that registers later may have the file.
+  std::vector<Transaction::Condition> merger_conditions;
   std::deque<Candidate> unvisited_extents;  // Ascending.
   std::vector<LoadedManifest> manifests;
   std::vector<Candidate> segments;
@@ -48,9 +55,12 @@ struct LostSegmentService::Search {
   std::map<FileOffset, Timestamp> earlier_detection_times;
   std::set<SegmentFileId> named_files;  // Those of request.object_keys.
   std::vector<TimeRange> named_ranges;
-  Result<void> named_check_status;  // Holds the error of a read that has left the state of a named file unknown.
+  bool has_unlocated_file = false;   // A named shared object has no summary, so any shared manifest may list it.
+  Result<void> named_check_status;   // Holds the error of a read that has left the state of a named file unknown.
+  Result<void> merged_check_status;  // The same for a merged file.
 
   bool may_contain_named_file(const Extent& extent) const {
+    if (named_files.contains(extent.file) || (has_unlocated_file && extent.level > 0 && !extent.is_pack())) return true;
     return std::ranges::any_of(
         named_ranges, [&](const TimeRange& range) { return extent.start <= range.start && range.end <= extent.end; });
   }
@@ -113,7 +123,9 @@ void LostSegmentService::mark_segments_lost(const AbandonLostSegmentsRequest& re
       if (!forward_request(request, responder)) responder.send_error(record.error());
       return;
     }
-    const auto search = std::make_shared<Search>(Search{request, responder, (*record)->expired_through});
+    const auto search = std::make_shared<Search>(Search{request, responder, *record});
+    for (const NodeStatus& merger : tiers_.directory.get_mergers())
+      search->initial_mergers.insert(merger.node.incarnation);
     if (detection_times_.contains(story)) search->earlier_detection_times = detection_times_.at(story);
     for (const std::string& key : request.object_keys) search->named_files.insert(parse_object_file(key));
     for (const Extent& extent : (*record)->extents) {
@@ -130,7 +142,6 @@ void LostSegmentService::mark_segments_lost(const AbandonLostSegmentsRequest& re
   });
 }
 
-// A shared object without a summary is found once the migration has expanded its manifest.
 void LostSegmentService::locate_named_objects(const SearchPointer& search, const Task& on_done) {
   const StoryId story = search->request.story;
   const bool has_shared_manifest =
@@ -141,6 +152,7 @@ void LostSegmentService::locate_named_objects(const SearchPointer& search, const
     if (pack && pack->pack_story == story) search->named_ranges.push_back({pack->start, pack->end});
     if (pack || !has_shared_manifest) return post_result(tiers_.runtime, on_located, Result<void>());
     tiers_.archive.read_summary({.file = parse_object_file(key)}, [=](const Result<FileSummary>& summary) {
+      search->has_unlocated_file |= !summary;
       if (!summary) return on_located(summary.error().code == ErrorCode::kDataLoss ? Result<void>() : summary.error());
       for (const SegmentFileEntry& entry : summary->entries) {
         if (entry.story == story) search->named_ranges.push_back({entry.extent.start, entry.extent.end});
@@ -168,8 +180,8 @@ void LostSegmentService::add_manifest_segments(const SearchPointer& search, Time
       continue;
     }
     const auto on_loaded = [this, search, start, extent](const Result<Manifest>& loaded) {
-      if (!loaded &&
-          std::ranges::any_of(search->named_ranges, [&](const TimeRange& range) { return range.end > extent.start; }))
+      const auto is_unvisited = [&](const TimeRange& range) { return range.end > extent.start; };
+      if (!loaded && (search->has_unlocated_file || std::ranges::any_of(search->named_ranges, is_unvisited)))
         search->named_check_status = loaded.error();
       if (!loaded) return check_segments(search);
       const Manifest& manifest = *loaded;
@@ -196,7 +208,7 @@ void LostSegmentService::load_or_rebuild_manifest(const SearchPointer& search, c
     if (manifest && manifest->joined_copy) manifest->joined_copy->file = extent.file;
     if (manifest || manifest.error().code != ErrorCode::kDataLoss) return callback(std::move(manifest));
     const auto start_rebuild =
-        std::bind_front(rebuild_manifest_extents, std::ref(tiers_), story, extent, search->expired_through);
+        std::bind_front(rebuild_manifest_extents, std::ref(tiers_), story, extent, search->record);
     rebuilds_.join_request({extent.file, extent.bytes.offset}, start_rebuild, on_rebuilt);
   });
 }
@@ -210,6 +222,8 @@ void LostSegmentService::check_segments(const SearchPointer& search) {
         search->lost_extents.push_back(extent);
       } else if (!intact && is_named(extent)) {
         search->named_check_status = intact;
+      } else if (!intact && !extent.is_archived()) {
+        search->merged_check_status = intact;
       }
       on_done();
     };
@@ -229,8 +243,39 @@ void LostSegmentService::check_segments(const SearchPointer& search) {
           make_error(ErrorCode::kUnavailable, "cannot check a named object; delete it if only its reads fail: {}",
                      search->named_check_status.error().message));
     }
-    search->lost_extents.empty() ? update_catalog(search) : announce_loss(search);
+    if (!search->merged_check_status) {
+      return search->responder.send_error(make_error(ErrorCode::kUnavailable,
+                                                     "cannot check a merged file; start or remove its holders: {}",
+                                                     search->merged_check_status.error().message));
+    }
+    repair_named_packs(search, [this, search](const Result<void>& repaired) {
+      if (!repaired) {
+        return search->responder.send_error(
+            make_error(ErrorCode::kUnavailable, "cannot repair a named object: {}", repaired.error().message));
+      }
+      search->lost_extents.empty() ? update_catalog(search) : confirm_loss(search);
+    });
   });
+}
+
+void LostSegmentService::repair_named_packs(const SearchPointer& search, const Callback<void>& callback) {
+  std::vector<Extent> packs;
+  for (const Search::Candidate& segment : search->segments) packs.push_back(segment.extent);
+  for (const LoadedManifest& manifest : search->manifests) packs.push_back(manifest.extent);
+  std::erase_if(packs, [&](const Extent& extent) {
+    return !extent.is_pack() || !search->named_files.contains(extent.file) ||
+           std::ranges::count(search->lost_extents, extent) > 0;
+  });
+  if (packs.empty()) return callback({});
+  const auto on_read = [this, packs, callback](const Result<GetStoryReply>& reply) {
+    if (!reply || !reply->layout) return callback(reply ? Result<void>() : reply.error());
+    const auto repair_pack = [this, packs, story = reply->layout->story](size_t index, const Callback<void>& on_done) {
+      tiers_.archive.run_maintenance_job<void>(
+          [story, pack = packs[index]](ObjectStore& store) { return repair_pack_object(store, story, pack); }, on_done);
+    };
+    run_operations(tiers_.runtime, packs.size(), 1, repair_pack, callback);
+  };
+  tiers_.session.call_coordinator(GetStoryRequest{search->request.story}, kMergerCallTimeout, on_read);
 }
 
 Timestamp LostSegmentService::record_detection(const Search& search) {
@@ -243,8 +288,7 @@ Timestamp LostSegmentService::record_detection(const Search& search) {
   return latest_time;
 }
 
-// The catalog's change frees the ids of the lost claims, so the shards must refuse claims before it.
-void LostSegmentService::announce_loss(const SearchPointer& search) {
+void LostSegmentService::confirm_loss(const SearchPointer& search) {
   const AbandonLostSegmentsRequest& request = search->request;
   if (const Timestamp detected_at = record_detection(*search);
       detected_at > request.max_detection_time.value_or(Timestamp::max())) {
@@ -253,6 +297,26 @@ void LostSegmentService::announce_loss(const SearchPointer& search) {
                    "a segment of story {} was found lost at {}, after the request to accept losses; repeat the command",
                    request.story, detected_at));
   }
+  notify_registered_nodes(tiers_, losses_, request.story, [this, search](Result<std::vector<RegisteredNode>> mergers) {
+    if (!mergers) return search->responder.send_error(mergers.error());
+    if (std::ranges::all_of(search->lost_extents, &Extent::is_archived)) return announce_loss(search);
+    // A disk that counted as removed may return. A merger that has just got a new disk is the likeliest to.
+    std::ranges::sort(*mergers, std::greater(), &RegisteredNode::revision);
+    for (const auto& [merger, revision] : *mergers) {
+      if (!search->initial_mergers.contains(merger.incarnation)) {
+        return search->responder.send_error(
+            make_error(ErrorCode::kUnavailable, "{} has started during the search for lost segments", merger.name));
+      }
+      if (search->merger_conditions.size() < kMaxComparedMergerCount)
+        search->merger_conditions.push_back({make_node_key(merger.name), revision});
+    }
+    announce_loss(search);
+  });
+}
+
+// The catalog's change frees the ids of the lost claims, so the shards must refuse claims before it.
+void LostSegmentService::announce_loss(const SearchPointer& search) {
+  const AbandonLostSegmentsRequest& request = search->request;
   call_open_shards(tiers_.session, request.shards, AnnounceSegmentLossRequest{.loss_time = request.loss_time},
                    [this, search](const Result<void>& announced) {
                      announced ? update_catalog(search) : search->responder.send_error(announced.error());
@@ -265,25 +329,36 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
   const auto mutation = [search](StoryId, CatalogRecord& current) {
     return replace_with_lost_extents(current, search->lost_extents, search->manifests);
   };
-  tiers_.catalog.update_records({story}, mutation, [=, this](const CatalogRecords& records) {
-    // One update changes a bounded number of extents, and the coordinator repeats the request.
-    CatalogRecord updated = records.contains(story) ? *records.at(story) : CatalogRecord();
-    if (!records.contains(story) || mutation(story, updated))
+  const auto on_updated = [=, this](const CatalogRecords& records) {
+    // One update changes a bounded number of extents, and none inside a manifest that is newer than the search. The
+    // coordinator repeats the request.
+    const auto remains = [&](const Extent& extent) { return may_refer_to_extent(*records.at(story), extent); };
+    if (!records.contains(story) || std::ranges::any_of(search->lost_extents, remains))
       return search->responder.send_error({ErrorCode::kUnavailable, "the catalog does not name all lost segments yet"});
     detection_times_.erase(story);
-    if (updated.abandonment_count == 0) {
+    if (records.at(story)->abandonment_count == 0) {
       // A holder that is cut off from the metadata store would delay the reply.
       notify_id_holders(tiers_, records, [](const IndexedTimes& /*times*/) {});
       return search->responder.send_reply({});
     }
     if (!search->lost_extents.empty())
       STORYLOG_LOG(kWarning, "gave up {} segments or manifests of story {}", search->lost_extents.size(), story);
-    notify_id_holders(tiers_, records, [=, this](const IndexedTimes& /*times*/) {
-      losses_.announce_loss(story, [search](const Result<void>& announced) {
-        announced ? search->responder.send_reply({}) : search->responder.send_error(announced.error());
-      });
+    // An earlier request may have failed after its update, so this one repeats these steps even if it found no loss.
+    notify_id_holders(tiers_, records,
+                      [=, this](const IndexedTimes& /*times*/) { publish_record(search, records.at(story)); });
+  };
+  tiers_.catalog.update_records({story}, mutation, on_updated, search->merger_conditions);
+}
+
+void LostSegmentService::publish_record(const SearchPointer& search, const CatalogRecordPointer& record) {
+  const StoryId story = search->request.story;
+  const auto on_notified = [=, this](const Result<std::vector<RegisteredNode>>& notified) {
+    if (!notified) return search->responder.send_error(notified.error());
+    trim_lost_ranges(tiers_, story, *record, search->request.shards, [search](const Result<void>& trimmed) {
+      trimmed ? search->responder.send_reply({}) : search->responder.send_error(trimmed.error());
     });
-  });
+  };
+  notify_registered_nodes(tiers_, losses_, story, on_notified);
 }
 
 }  // namespace storylog

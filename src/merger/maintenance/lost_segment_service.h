@@ -30,10 +30,16 @@ class LostSegmentService {
   // The callback gets what a lost manifest has listed, as far as that still exists.
   void load_or_rebuild_manifest(const SearchPointer& search, const Extent& extent, const Callback<Manifest>& callback);
   void check_segments(const SearchPointer& search);
+  // Rewrites the named packs that are damaged although they lose no event.
+  void repair_named_packs(const SearchPointer& search, const Callback<void>& callback);
   // Returns the latest time at which one of the lost extents of `search` was first found lost.
   Timestamp record_detection(const Search& search);
+  // Gives up nothing unless every node that must take notice answers beforehand.
+  void confirm_loss(const SearchPointer& search);
   void announce_loss(const SearchPointer& search);
   void update_catalog(const SearchPointer& search);
+  // Replies once no node answers from a state before `record`.
+  void publish_record(const SearchPointer& search, const CatalogRecordPointer& record);
   // Yields kDataLoss if the segment is lost. Without `verifies_events`, it reads only the ids and a merged index.
   void check_segment(StoryId story, const Extent& extent, bool verifies_events, const Callback<void>& callback);
 

@@ -1,18 +1,13 @@
 #include "merger/read/loss_monitor.h"
 
-#include "merger/read/record_refresher.h"
 #include "metadata/cluster_record.h"
-#include "runtime/concurrent_loop.h"
-#include "schema/catalog_refresh_messages.h"
 
 namespace storylog {
 namespace {
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kLeaseDuration = 3s;
-constexpr Duration kLeaseExpiryDelay = kLeaseDuration + 100ms;  // Allows for clocks with different rates.
-// Without a lease. An announcement waits longer than this for a silent merger, so a fetch may take the difference.
-constexpr Duration kMaxFetchAge = 2s;
+constexpr Duration kMaxFetchAge = 2s;  // Without a lease.
 constexpr Duration kRecordReadTimeout = 1s;
 
 constexpr auto kIgnoreResult = [](const auto& /*result*/) {};
@@ -28,14 +23,21 @@ void read_cluster_key(MetadataStore& metadata, const Callback<KeyValue>& callbac
 
 LossMonitor::LossMonitor(Tiers& tiers)
     : tiers_(tiers), poll_timer_(tiers.runtime, kPollInterval, [this] { poll_revision(kIgnoreResult); }) {
-  tiers.server.register_handler<RefreshCatalogRecordRequest>(
-      [this](const RefreshCatalogRecordRequest& request, const Responder<EmptyReply>& responder) {
-        refresh_catalog_record(tiers_, request.story, kIgnoreResult);  // This also works without etcd.
-        poll_revision([responder](const Result<void>& polled) {
-          polled ? responder.send_reply({}) : responder.send_error(polled.error());
-        });
-      });
+  tiers.server.register_handler<RefreshCatalogRecordRequest>(std::bind_front(&LossMonitor::refresh_record, this));
   poll_revision(kIgnoreResult);
+}
+
+// A mirror may lack the loss, so its record proves nothing.
+void LossMonitor::refresh_record(const RefreshCatalogRecordRequest& request, const Responder<EmptyReply>& responder) {
+  tiers_.catalog.read_record(request.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
+    if (!record) return responder.send_error(record.error());
+    if (record_observer_) record_observer_(request.story, **record);
+    // A scan may have started with the previous record after the last poll.
+    if ((*record)->abandonment_count > 0) change_time_ = get_monotonic_time();
+    poll_revision([responder](const Result<void>& polled) {
+      polled ? responder.send_reply({}) : responder.send_error(polled.error());
+    });
+  });
 }
 
 void LossMonitor::poll_revision(const Callback<void>& callback) {
@@ -54,34 +56,18 @@ void LossMonitor::poll_revision(const Callback<void>& callback) {
 }
 
 // If the condition fails, another write has changed the revision since the read, which has the same effect.
-void LossMonitor::announce_loss(StoryId story, const Callback<void>& callback) {
+void LossMonitor::revoke_leases(const Callback<Revision>& callback) {
   read_cluster_key(tiers_.metadata, [=, this](const Result<KeyValue>& entry) {
     if (!entry) return callback(entry.error());
     tiers_.metadata.commit_transaction(
         {.conditions = {{kClusterKey, entry->revision}}, .writes = {{kClusterKey, entry->value}}},
         [=, this](const Result<std::optional<Revision>>& committed) {
-          committed ? wait_for_mergers(story, callback) : callback(committed.error());
+          if (!committed) return callback(committed.error());
+          if (*committed) return callback(**committed);
+          read_cluster_key(tiers_.metadata, [callback](const Result<KeyValue>& changed) {
+            changed ? callback(changed->revision) : callback(changed.error());
+          });
         });
-  });
-}
-
-void LossMonitor::wait_for_mergers(StoryId story, const Callback<void>& callback) {
-  const auto pending_callback = std::make_shared<Callback<void>>(callback);
-  const auto finish_wait = [pending_callback] {
-    if (*pending_callback) std::exchange(*pending_callback, {})({});
-  };
-  tiers_.session.schedule_task(kLeaseExpiryDelay, finish_wait);
-  tiers_.directory.refresh_listing([=, this](const Result<void>& refreshed) {
-    if (!refreshed) return;
-    const std::vector<NodeStatus> mergers = tiers_.directory.get_mergers();
-    const auto send_request = [=, this](size_t index, const Callback<void>& on_replied) {
-      tiers_.get_rpc_client().call(
-          mergers[index].node.address, RefreshCatalogRecordRequest{story}, kLeaseDuration,
-          [on_replied](const Result<EmptyReply>& reply) { on_replied(reply ? Result<void>() : reply.error()); });
-    };
-    run_operations(tiers_.runtime, mergers.size(), SIZE_MAX, send_request, [finish_wait](const Result<void>& replied) {
-      if (replied) finish_wait();
-    });
   });
 }
 

@@ -8,21 +8,26 @@
 #include "merger/tiers.h"
 #include "runtime/periodic_timer.h"
 #include "runtime/request_coalescer.h"
+#include "schema/catalog_refresh_messages.h"
 
 namespace storylog {
 
 // Keeps a merger's caches from serving the segments that `story accept-loss` has given up.
 //
-// The merger that gives them up rewrites kClusterKey with its own value, so the key's revision changes. Every merger
-// polls that revision, and each poll grants it a lease on its caches. The command returns once every merger has polled
-// again, or the leases from before the write have expired.
+// The command succeeds only once every registered merger has answered a RefreshCatalogRecordRequest. A command that
+// fails after its update of the catalog, or that a merger of release 0.5.0 runs, gives no such proof. Each also
+// rewrites kClusterKey with its own value. Every merger polls that key's revision, which grants a lease on its caches.
 class LossMonitor {
  public:
+  using RecordObserver = std::function<void(StoryId, const CatalogRecord&)>;
+
   // Registers the handler of RefreshCatalogRecordRequest.
   explicit LossMonitor(Tiers& tiers);
 
-  // Call it after the catalog's update for `story`. On success, no merger has a lease from before the call.
-  void announce_loss(StoryId story, const Callback<void>& callback);
+  // `observer` gets the current record before this merger answers that request.
+  void set_record_observer(RecordObserver observer) { record_observer_ = std::move(observer); }
+  // Makes every merger that polls again distrust its caches. Yields a revision above every commit before the call.
+  void revoke_leases(const Callback<Revision>& callback);
 
   // Returns whether this merger has a lease, and has read the story's record from etcd since the last announced loss.
   bool is_record_confirmed(StoryId story);
@@ -38,14 +43,15 @@ class LossMonitor {
 
   bool has_lease() const { return get_monotonic_time() < lease_end_; }
   void poll_revision(const Callback<void>& callback);
-  void wait_for_mergers(StoryId story, const Callback<void>& callback);
+  void refresh_record(const RefreshCatalogRecordRequest& request, const Responder<EmptyReply>& responder);
   void read_record(StoryId story, Revision revision, const Callback<bool>& callback);
 
   Tiers& tiers_;
   const MonotonicTime start_time_ = tiers_.get_monotonic_time();
+  RecordObserver record_observer_;
   Revision revision_;  // Of kClusterKey.
   MonotonicTime lease_end_ = MonotonicTime::min();
-  // When `revision_` last changed. Absent while no cached record is older than that revision.
+  // When this merger last learned of a loss. Absent while no cached record is older than `revision_`.
   std::optional<MonotonicTime> change_time_;
   LruCache<StoryId, Revision> confirmed_revisions_{kConfirmedStoryCount};  // `revision_` before the record's read.
   RequestCoalescer<std::pair<StoryId, Revision>, bool> record_reads_;

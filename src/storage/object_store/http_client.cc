@@ -74,6 +74,13 @@ int check_progress(void* context, curl_off_t /*download_bytes*/, curl_off_t down
   return now >= progress.deadline ? 1 : 0;
 }
 
+// libcurl calls it each time that it is about to send the request.
+int count_request(void* context, char* /*peer_address*/, char* /*local_address*/, int /*peer_port*/,
+                  int /*local_port*/) {
+  ++*static_cast<int*>(context);
+  return CURL_PREREQFUNC_OK;
+}
+
 Address get_address(const Endpoint& endpoint) {
   return endpoint.authority != endpoint.host ? endpoint.authority
                                              : endpoint.host + (endpoint.uses_tls ? ":443" : ":80");
@@ -185,7 +192,10 @@ class CurlHttpClient final : public HttpClient {
     ResponseBody body{.curl = curl_, .handle = handle, .max_size_bytes = max_response_bytes};
     std::array<char, CURL_ERROR_SIZE> error_text{};
     TransferProgress progress{timeout};
+    int request_count = 0;
     set_connection_options(handle);
+    set_option(handle, CURLOPT_PREREQFUNCTION, count_request);
+    set_option(handle, CURLOPT_PREREQDATA, &request_count);
     set_option(handle, CURLOPT_NOPROGRESS, int64_t{0});
     set_option(handle, CURLOPT_XFERINFOFUNCTION, check_progress);
     set_option(handle, CURLOPT_XFERINFODATA, &progress);
@@ -205,6 +215,7 @@ class CurlHttpClient final : public HttpClient {
       return make_error(ErrorCode::kUnavailable, "{}: {}", describe_failure(handle, code), error_text.data());
     }
     HttpResponse response{static_cast<unsigned>(get_number(handle, CURLINFO_RESPONSE_CODE)), {}, std::move(body.bytes)};
+    response.was_request_repeated = request_count > 1;
     for (curl_header* header = nullptr;
          (header = curl_.easy_nextheader(handle, CURLH_HEADER, -1, header)) != nullptr;) {
       response.headers[boost::to_lower_copy(std::string(header->name))] = header->value;

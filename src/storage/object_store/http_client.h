@@ -26,6 +26,8 @@ struct HttpResponse {
   unsigned status = 0;
   HttpHeaders headers;
   std::string body;
+  // A reused connection broke, and the request was sent again on a new one. The server may still execute the first.
+  bool was_request_repeated = false;
 };
 
 // A blocking, thread-safe HTTP/1.1 client for one endpoint, on libcurl. It reuses connections, follows no redirect and

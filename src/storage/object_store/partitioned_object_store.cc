@@ -85,6 +85,12 @@ class PartitionedObjectStore final : public ObjectStore {
     return modify_object(key, [&](ObjectStore& store) { return store.put_object(key, content); });
   }
 
+  uint64_t get_abandoned_put_count() const override {
+    uint64_t put_count = 0;
+    for (const ArchiveMember& member : members_) put_count += member.store->get_abandoned_put_count();
+    return put_count;
+  }
+
   Result<void> delete_object(const std::string& key) override {
     return modify_object(key, [&](ObjectStore& store) { return store.delete_object(key); });
   }

@@ -70,6 +70,8 @@ class S3ObjectStore final : public ObjectStore {
                            });
   }
 
+  uint64_t get_abandoned_put_count() const override { return abandoned_put_count_; }
+
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {
     // HTTP cannot express an empty range.
     const std::string range = fmt::format("bytes={}-{}", offset, offset + std::max<uint64_t>(size_bytes, 1) - 1);
@@ -165,6 +167,7 @@ class S3ObjectStore final : public ObjectStore {
         return make_error(failure.error.code, "S3 {} {}{} failed: {}", request.method, client_->get_authority(),
                           request.path, failure.error.message);
       }
+      if (request.method == "PUT" && !failure.is_throttled) ++abandoned_put_count_;
       std::this_thread::sleep_for(delay);
     }
   }
@@ -178,6 +181,7 @@ class S3ObjectStore final : public ObjectStore {
     Result<HttpResponse> response = client_->send_request(
         sign_request(request, *credentials, options_.region, server_time), response_bytes + kMaxDocumentBytes, timeout);
     if (!response) return AttemptFailure{response.error()};
+    if (request.method == "PUT" && response->was_request_repeated) ++abandoned_put_count_;
     if (is_success(*response)) return {};
     update_clock_offset(response->headers["date"]);
     const unsigned status = response->status;
@@ -205,6 +209,7 @@ class S3ObjectStore final : public ObjectStore {
   const std::unique_ptr<HttpClient> client_;
   const std::string bucket_path_;
   std::atomic<Duration> server_clock_offset_{};
+  std::atomic<uint64_t> abandoned_put_count_ = 0;
 };
 
 }  // namespace

@@ -35,13 +35,16 @@ class S3ProtocolTest : public StoreFixture {
   void TearDown() override { stop_server(); }
 
   // Answers requests, which must have no body, with `responses` in order, and then repeats the last.
+  // An empty one closes the first connection.
   void start_server(const std::vector<std::string>& responses) {
     listener_ = *runtime_.get_network().listen("127.0.0.1:0", [this, responses](std::unique_ptr<Connection> accepted) {
       Connection& connection = *connections_.emplace_back(std::move(accepted));
       const auto handle_data = [this, responses, &connection, request = std::string()](std::string_view bytes) mutable {
         if (!request.append(bytes).ends_with("\r\n\r\n")) return;
         if (on_request_) on_request_();
-        connection.write(responses[std::min(requests_.size(), responses.size() - 1)], {});
+        const std::string& response = responses[std::min(requests_.size(), responses.size() - 1)];
+        connection.write(response, {});
+        if (response.empty()) runtime_.post_task([this] { connections_.front().reset(); });
         requests_.push_back(std::exchange(request, ""));
       };
       connection.set_handlers({nullptr, handle_data, [](const Error&) {}});
@@ -254,6 +257,22 @@ TEST_F(S3ProtocolTest, SilentServerCausesTimeout) {
   options_.s3.timeout = 50ms;
   start_server({"HTTP/1.1 206"});
   EXPECT_THAT(store_->read_object("x", 0, 1), FailsWith(kUnavailable, "timeout"));
+}
+
+TEST_F(S3ProtocolTest, CountsThePutsThatTheServerMayStillExecute) {
+  start_server({make_error_response(503, "SlowDown"), make_response(200, "", kEtagHeader), make_response(504, ""),
+                make_response(200, "", kEtagHeader)});
+  ASSERT_TRUE(store_->put_object("refused", ""));
+  EXPECT_EQ(store_->get_abandoned_put_count(), 0);
+  ASSERT_TRUE(store_->put_object("abandoned", ""));
+  EXPECT_EQ(store_->get_abandoned_put_count(), 1);
+}
+
+TEST_F(S3ProtocolTest, CountsAPutThatLibcurlRepeatsOnANewConnection) {
+  start_server({make_response(200, "", kEtagHeader), "", make_response(200, "", kEtagHeader)});
+  ASSERT_TRUE(store_->put_object("first", ""));
+  ASSERT_TRUE(store_->put_object("abandoned", ""));
+  EXPECT_EQ(store_->get_abandoned_put_count(), 1);
 }
 
 }  // namespace

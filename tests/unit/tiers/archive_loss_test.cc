@@ -1,6 +1,7 @@
 // What clients get when the archive loses an object after its grace period.
 #include "client/admin_operations.h"
 #include "client/read/range_reader.h"
+#include "merger/files/pack_key.h"
 #include "unit/tiers/archive_cluster.h"
 
 namespace storylog::simulation {
@@ -160,6 +161,28 @@ TEST_F(ArchiveLoss, LostRegistryObjectsCostNothing) {
   append_to_story("project/new");
   EXPECT_EQ(*replay_chronicle({.start = last_start}), std::vector<std::string>{"project/new"});
   EXPECT_EQ(replay_chronicle({.start = later_start}).error().code, ErrorCode::kDataLoss);
+}
+
+// The abandoned attempt overwrites the pack late in the grace period, and a power loss then truncates it.
+TEST_F(ArchiveLoss, LatePutBeforeAPowerLossCostsNoEvent) {
+  options_.archive_grace = 20s;
+  start_cluster();
+  simulator_.run_for(1min);
+  store_.set_abandons_puts(true);
+  append_events();
+  std::string key;
+  ASSERT_TRUE(simulator_.run_until([&] {
+    for (const auto& object : objects_) {
+      if (object.first.starts_with(make_pack_prefix(layout_.story.id)) && object.first.ends_with(".pack"))
+        key = object.first;
+    }
+    return !key.empty();
+  }));
+  simulator_.run_for(options_.archive_grace * 7 / 4);
+  objects_.at(key).clear();
+  wait_until_archived();
+  restart_nodes();
+  expect_all_events();
 }
 
 }  // namespace

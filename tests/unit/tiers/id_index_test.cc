@@ -136,11 +136,17 @@ TEST_F(AbandonedIdTest, ReadByIdListsTheLostRangeAtEveryMerger) {
 }
 
 TEST_F(AbandonedIdTest, RetriedReadByIdListsTheLostRangeWithoutEtcd) {
+  std::optional<Result<EmptyReply>> marked;
+  session_->get_rpc_client().call(list_mergers().back()->get_name() + ":7400",
+                                  AbandonLostSegmentsRequest{layout_.story.id}, 1min,
+                                  [&](const Result<EmptyReply>& reply) { marked = reply; });
+  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().abandonment_count > 0; }));
   for (Host* merger : list_mergers()) {
     if (merger != list_mergers().back())
       simulator_.get_network().cut_link(merger->get_name(), SimulatedMetadata::kMachineName);
   }
-  mark_segment_lost();
+  ASSERT_TRUE(simulator_.run_until([&] { return marked.has_value(); }));
+  EXPECT_FALSE(marked.value());
   for (Host* merger : list_mergers()) {
     Result<ReadTierReply> reply = read_lost_id(*merger, true);
     const Timestamp deadline = simulator_.get_time() + 30s;

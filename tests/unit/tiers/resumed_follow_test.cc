@@ -164,6 +164,8 @@ TEST_P(ExpiredResumptionTest, KnownIssueSkipsExpiredEventsIfOnlyAKeeperConfirmed
   const std::string cursor = *read_first_cursor();
   coordinator.resume();
   simulator_.run_for(5s);
+  ASSERT_TRUE(read_first_cursor());  // It still asks a keeper too, whose reply may be the first.
+  simulator_.run_for(5s);
   ASSERT_EQ(resume_follow(*read_first_cursor()), std::nullopt);
   expect_unnecessary_expiry(cursor);
 }

@@ -351,36 +351,6 @@ TEST_F(SummaryTest, NoMergerConfirmsARepeatedSummaryAfterAnAcceptedLoss) {
   EXPECT_TRUE(!summary && summary.error().code == ErrorCode::kDataLoss);
 }
 
-TEST_F(SummaryTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
-  create_stories();
-  archive_rounds(5, 50);
-  const Extent lost = get_catalog_record().extents.at(2);
-  const NodeEndpoint merger = layout_.mergers.back();
-  const ReadTierRequest confirmation{.story = layout_.story.id,
-                                     .position = {lost.start},
-                                     .end = lost.end,
-                                     .selection = {.mode = SelectionMode::kOperationIds}};
-  const auto confirm_range = [&] {
-    return wait_for_result<ReadTierReply>(
-        [&](auto callback) { session_->get_rpc_client().call(merger.address, confirmation, 10s, callback); });
-  };
-  ASSERT_TRUE(confirm_range());
-  cut_off_from_servers(merger.name);
-  simulator_.run_for(10s);
-  for (const std::string& key : {make_archive_key(lost), make_summary_key(lost)}) ASSERT_EQ(objects_.erase(key), 1);
-  AcceptStoryLossRequest acceptance{kStoryPath};
-  acceptance.object_keys = {make_archive_key(lost)};
-  send_request(acceptance);
-  ASSERT_TRUE(get_catalog_record().extents.at(2).is_lost);
-  const Result<ReadTierReply> during_cut = confirm_range();
-  EXPECT_TRUE(!during_cut && during_cut.error().code == ErrorCode::kUnavailable);
-  simulator_.get_network().heal_all();
-  simulator_.run_for(5s);
-  const Result<ReadTierReply> after_cut = confirm_range();
-  EXPECT_TRUE(!after_cut && after_cut.error().code == ErrorCode::kDataLoss);
-}
-
-// One merger has cached a segment that `story accept-loss` then gives up.
 class CachedLossTest : public SummaryTest {
  protected:
   void SetUp() override {
@@ -410,16 +380,41 @@ class CachedLossTest : public SummaryTest {
     simulator_.get_network().cut_link(second, first);
   }
 
-  void accept_loss() {
-    AcceptStoryLossRequest acceptance{kStoryPath};
-    acceptance.object_keys = {make_archive_key(lost_)};
-    send_request(acceptance);
-    ASSERT_TRUE(get_catalog_record().extents.at(2).is_lost);
+  void delete_pack() {
+    for (const std::string& key : {make_archive_key(lost_), make_summary_key(lost_)}) ASSERT_EQ(objects_.erase(key), 1);
   }
 
-  void delete_pack_and_accept_loss() {
-    for (const std::string& key : {make_archive_key(lost_), make_summary_key(lost_)}) ASSERT_EQ(objects_.erase(key), 1);
-    accept_loss();
+  bool is_given_up() { return get_catalog_record().extents.at(2).is_lost; }
+
+  // `on_given_up` runs right after the catalog's update.
+  Result<EmptyReply> accept_loss(const Task& on_given_up = {}) {
+    const AcceptStoryLossRequest request{.path = kStoryPath, .object_keys = {make_archive_key(lost_)}};
+    return wait_for_result<EmptyReply>([&](auto callback) {
+      session_->call_coordinator(request, on_given_up ? 20s : 1min, callback);
+      if (!on_given_up) return;
+      ASSERT_TRUE(simulator_.run_until([&] { return is_given_up(); }));
+      on_given_up();
+    });
+  }
+
+  static void expect_failure_that_names(const Result<EmptyReply>& reply, const std::string& node_name) {
+    ASSERT_FALSE(reply);
+    EXPECT_THAT(reply.error().message, testing::HasSubstr(node_name + " ("));
+  }
+
+  // The merger answers before the catalog's update, and is cut off before it learns of it.
+  void miss_accepted_loss() {
+    delete_pack();
+    expect_failure_that_names(accept_loss([this] { cut_off_from_servers(merger_.name); }), merger_.name);
+  }
+
+  void expect_refusal_until_healed(const std::string& node_name) {
+    delete_pack();
+    expect_failure_that_names(accept_loss(), node_name);
+    EXPECT_FALSE(is_given_up());
+    simulator_.get_network().heal_all();
+    ASSERT_TRUE(accept_loss());
+    ASSERT_TRUE(is_given_up());
   }
 
   Extent lost_;
@@ -429,10 +424,7 @@ class CachedLossTest : public SummaryTest {
 };
 
 TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
-  cut_off_from_servers(merger_.name);
-  simulator_.run_for(10s);
-  ASSERT_TRUE(read_page(request_));
-  delete_pack_and_accept_loss();
+  miss_accepted_loss();
   EXPECT_FALSE(read_page(request_));
   simulator_.run_for(10s);
   EXPECT_FALSE(read_page(request_));
@@ -441,34 +433,41 @@ TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
   EXPECT_TRUE(is_data_loss(request_));
 }
 
-TEST_F(CachedLossTest, TheCommandOutlastsTheLeaseOfAMergerThatWasJustCutOff) {
-  cut_off_from_servers(merger_.name);
-  delete_pack_and_accept_loss();
-  EXPECT_FALSE(read_page(request_));
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
+  ASSERT_TRUE(read_page(confirmation_));
+  miss_accepted_loss();
+  const Result<ReadTierReply> during_cut = read_page(confirmation_);
+  EXPECT_TRUE(!during_cut && during_cut.error().code == ErrorCode::kUnavailable);
+  simulator_.get_network().heal_all();
+  simulator_.run_for(5s);
+  EXPECT_TRUE(is_data_loss(confirmation_));
 }
 
-TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossContinuesNoScan) {
+TEST_F(CachedLossTest, MergerContinuesNoScanAfterAnAcceptedLoss) {
   request_.max_bytes = 1;
   const Result<ReadTierReply> first_page = read_page(request_);
   ASSERT_TRUE(first_page && first_page->next_position.timestamp < lost_.end);
+  delete_pack();
+  ASSERT_TRUE(accept_loss());
   cut_off_from_servers(merger_.name);
-  delete_pack_and_accept_loss();
   request_.position = first_page->next_position;
   EXPECT_FALSE(read_page(request_));
 }
 
 TEST_F(CachedLossTest, MergerThatReachesNoOtherMergerLearnsOfTheLossFromTheMetadataStore) {
-  for (const NodeEndpoint& merger : layout_.mergers) {
-    if (merger.name != merger_.name) cut_links(merger.name, merger_.name);
-  }
-  delete_pack_and_accept_loss();
+  delete_pack();
+  const auto cut_from_mergers = [this] {
+    for (const NodeEndpoint& merger : layout_.mergers) {
+      if (merger.name != merger_.name) cut_links(merger.name, merger_.name);
+    }
+  };
+  expect_failure_that_names(accept_loss(cut_from_mergers), merger_.name);
   EXPECT_TRUE(is_data_loss(confirmation_));
   EXPECT_TRUE(is_data_loss(request_));
 }
 
 TEST_F(CachedLossTest, MergerLearnsOfTheLossAfterTheOtherMergersHaveRestarted) {
-  cut_off_from_servers(merger_.name);
-  delete_pack_and_accept_loss();
+  miss_accepted_loss();
   for (Host* host : list_mergers()) {
     if (host->get_name() != merger_.name) host->machine.kill_processes();
   }
@@ -489,38 +488,48 @@ TEST_F(CachedLossTest, CachedBlocksAreUsedAgainAfterACutWithoutALoss) {
   EXPECT_TRUE(read_page(request_));
 }
 
-// The expected failures of these two tests are in journal/bugs/stale-summary-after-accepted-loss.md.
-TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack) {
+TEST_F(CachedLossTest, NoMergerServesAnObjectThatWasCopiedBackAfterAnAcceptedLoss) {
   const std::string key = make_archive_key(lost_);
   const auto object = objects_.at(key);
   cut_off_from_servers(merger_.name);
-  delete_pack_and_accept_loss();
+  expect_refusal_until_healed(merger_.name);
+  cut_off_from_servers(merger_.name);
   objects_.emplace(key, object);
-  const bool is_served_during_cut = read_page(request_).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_served_during_cut), "is_served_during_cut");
+  simulator_.run_for(10s);
+  EXPECT_FALSE(read_page(request_));
   simulator_.get_network().heal_all();
   simulator_.run_for(5s);
   EXPECT_TRUE(is_data_loss(request_));
 }
 
-TEST_F(CachedLossTest, MergerConfirmsNoSummaryWithTheRecordOfACoordinatorThatIsCutOffToo) {
+TEST_F(CachedLossTest, NoCoordinatorSuppliesARecordFromBeforeAnAcceptedLoss) {
   const std::string coordinator = "coordinator-1";
+  cut_links(coordinator, SimulatedMetadata::kMachineName);
+  simulator_.run_for(10s);
+  delete_pack();
+  EXPECT_FALSE(accept_loss());
+  EXPECT_FALSE(is_given_up());
+  simulator_.get_network().heal_all();
+  ASSERT_TRUE(accept_loss());
   cut_off_from_servers(merger_.name);
   cut_off_from_servers(coordinator);
   simulator_.get_network().heal_link(merger_.name, coordinator);
   simulator_.get_network().heal_link(coordinator, merger_.name);
   simulator_.run_for(10s);
-  delete_pack_and_accept_loss();
   EXPECT_FALSE(read_page(request_));
-  simulator_.run_for(3s);
-  const bool is_confirmed_during_cut = read_page(confirmation_).has_value();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_confirmed_during_cut), "is_confirmed_during_cut");
-  simulator_.get_network().heal_all();
-  simulator_.run_for(5s);
-  EXPECT_TRUE(is_data_loss(confirmation_));
+  EXPECT_FALSE(read_page(confirmation_));
 }
 
-// See journal/bugs/stale-ids-after-accepted-loss.md.
+TEST_F(CachedLossTest, ARemovedMergerNeedNotTakeNotice) {
+  Host& host = cluster_->get_host(merger_.name);
+  host.restart_time = simulator_.get_time() + 1h;
+  host.process->kill();
+  delete_pack();
+  expect_failure_that_names(accept_loss(), merger_.name);
+  send_request(ChangeNodeRequest{merger_.name, NodeChange::kRemoveLost});
+  EXPECT_TRUE(accept_loss());
+}
+
 TEST_F(CachedLossTest, IdHolderThatMissedAnAcceptedLossFreesTheLostIds) {
   const auto lost_event = std::ranges::find_if(
       events_, [&](const OracleEvent& event) { return event.timestamp >= lost_.start && event.timestamp < lost_.end; });
@@ -534,8 +543,8 @@ TEST_F(CachedLossTest, IdHolderThatMissedAnAcceptedLossFreesTheLostIds) {
     return result.value();
   };
   SimulatedProcess& id_holder = *cluster_->get_host(layout_.mergers.front().name).process;
-  id_holder.pause();
-  delete_pack_and_accept_loss();
+  delete_pack();
+  EXPECT_FALSE(accept_loss([&] { id_holder.pause(); }));
   id_holder.resume();
   EXPECT_TRUE(append_lost_id());
   simulator_.run_for(10s);
