@@ -278,7 +278,9 @@ void LossAdminService::check_unreported_loss(const StoryRecord& record, const st
     if (verdict && !verdict->lost_ranges.empty()) return callback(true);
     if (verdict && verdict->overdue_keepers.empty()) return callback(false);
     const auto was_reopened = [](const auto& entry) { return entry.second.accepted_loss_epoch != Epoch(); };
-    callback(std::ranges::any_of(context_.cluster.get_view().partitions, was_reopened));
+    context_.cluster.refresh_view(scope_.bind([this, was_reopened, callback](const Result<void>& refreshed) {
+      callback(!refreshed || std::ranges::any_of(context_.cluster.get_view().partitions, was_reopened));
+    }));
   };
   read_loss_verdict(context_.session, record.story.path, kLossListingTimeout, scope_.bind(on_verdict));
 }

@@ -113,7 +113,7 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
     const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
       if (is_obsolete && !*is_obsolete) requester_.request_packs(table->entries);
       if (!is_obsolete || !*is_obsolete) return keep_object(object, on_done);
-      schedule_deletion(object);
+      schedule_deletion(object, table->entries);
       on_done();
     };
     apply_expiry(tiers_, table->entries,
@@ -125,16 +125,16 @@ void ArchiveCollector::collect_object(const ArchiveObject& object, const Task& o
 
 // A power loss of the archive can truncate or drop an upload that was never published, and that no scrub finds.
 void ArchiveCollector::collect_damaged_object(const ArchiveObject& object, const Task& on_done) {
-  const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
-    if (is_obsolete && *is_obsolete) schedule_deletion(object);
-    pause_pass(on_done);
-  };
   const auto on_read = [=, this](const Result<FileSummary>& summary) {
     if (!summary && summary.error().code == ErrorCode::kDataLoss) {
       if (object.size_bytes == 0) tiers_.archive.delete_derived_object(make_summary_key(object.file));
       record_unidentified_object(object);
     }
     if (!summary || summary->entries.empty()) return pause_pass(on_done);
+    const auto on_checked = [=, this, entries = summary->entries](const Result<bool>& is_obsolete) {
+      if (is_obsolete && *is_obsolete) schedule_deletion(object, entries);
+      pause_pass(on_done);
+    };
     apply_expiry(tiers_, summary->entries,
                  [this, entries = summary->entries, on_checked](const Retentions& /*retentions*/) {
                    check_obsolete(tiers_, entries, on_checked);
@@ -162,7 +162,7 @@ void ArchiveCollector::collect_unidentified_objects() {
     const Result<std::set<SegmentFileId>> unreferenced =
         catalog ? select_unreferenced_files(*catalog, std::move(files)) : catalog.error();
     for (const ArchiveObject& object : objects) {
-      if (unreferenced && unreferenced->contains(object.file)) schedule_deletion(object);
+      if (unreferenced && unreferenced->contains(object.file)) schedule_deletion(object, {});
     }
   };
   tiers_.metadata.list_keys("catalog/", on_listed);
@@ -171,20 +171,23 @@ void ArchiveCollector::collect_unidentified_objects() {
 void ArchiveCollector::collect_lost_file(SegmentFileId file) {
   tiers_.archive.read_summary({.file = file}, [this, file](const Result<FileSummary>& summary) {
     if (!summary) return;
-    check_obsolete(tiers_, summary->entries, [this, file](const Result<bool>& is_obsolete) {
-      if (is_obsolete && *is_obsolete) schedule_deletion({file, make_archive_key(file)});
+    check_obsolete(tiers_, summary->entries, [this, file, entries = summary->entries](const Result<bool>& is_obsolete) {
+      if (is_obsolete && *is_obsolete) schedule_deletion({file, make_archive_key(file)}, entries);
     });
   });
 }
 
 // After a failure, or above the limit, a later pass finds `object` again.
-void ArchiveCollector::schedule_deletion(const ArchiveObject& object) {
+// The proof is repeated after the wait, because the rebuild of a lost manifest may have selected one of `entries`.
+void ArchiveCollector::schedule_deletion(const ArchiveObject& object, const std::vector<SegmentFileEntry>& entries) {
   if (obsolete_keys_.size() == kMaxPendingDeletionCount || !obsolete_keys_.insert(object.key).second) return;
-  tiers_.mirror_barrier.wait_until_deletable([this, object] {
+  const auto end_deletion = [this, object](const Result<void>& /*deleted*/) { obsolete_keys_.erase(object.key); };
+  const auto on_checked = [=, this](const Result<bool>& is_obsolete) {
+    if (!is_obsolete || !*is_obsolete) return end_deletion({});
     STORYLOG_COVER("merger.object_deleted");
-    tiers_.archive.delete_object(object,
-                                 [this, object](const Result<void>& /*deleted*/) { obsolete_keys_.erase(object.key); });
-  });
+    tiers_.archive.delete_object(object, end_deletion);
+  };
+  tiers_.mirror_barrier.wait_until_deletable([=, this] { check_obsolete(tiers_, entries, on_checked); });
 }
 
 void ArchiveCollector::keep_object(const ArchiveObject& object, const Task& on_done) {

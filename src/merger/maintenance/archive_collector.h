@@ -36,7 +36,7 @@ class ArchiveCollector {
   void collect_damaged_object(const ArchiveObject& object, const Task& on_done);
   void record_unidentified_object(const ArchiveObject& object);
   void collect_unidentified_objects();
-  void schedule_deletion(const ArchiveObject& object);
+  void schedule_deletion(const ArchiveObject& object, const std::vector<SegmentFileEntry>& entries);
   void keep_object(const ArchiveObject& object, const Task& on_done);
   void pause_pass(const Task& on_done);
 

@@ -58,9 +58,12 @@ void UploadCopyCollector::review_last_copy(const SegmentFileTable& table, const 
       requester_.request_urgent_packs(table.entries);
       return on_done();
     }
-    tiers_.mirror_barrier.wait_until_mirrored([this, file = table.file, on_done] {
-      remove_copy(file);
-      on_done();
+    // The rebuild of a lost manifest may select one of the entries during the wait.
+    tiers_.mirror_barrier.wait_until_mirrored([=, this] {
+      check_obsolete(tiers_, table.entries, [this, file = table.file, on_done](const Result<bool>& is_still_obsolete) {
+        if (is_still_obsolete && *is_still_obsolete) remove_copy(file);
+        on_done();
+      });
     });
   };
   apply_expiry(tiers_, table.entries,

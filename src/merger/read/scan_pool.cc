@@ -223,13 +223,14 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     return refresh_catalog_record(tiers_, call->request.story, on_refreshed);
   }
   // An error counts once it recurs for the same file under a catalog record that was read after the first failure.
-  // The file can move during the retry of another error, so the first kDataLoss needs its own confirmation.
+  // The file can move during the retry of another error, so its first kDataLoss needs its own confirmation.
+  const SegmentFileId file = page ? SegmentFileId() : call->scan->get_failed_extent().file;
   const bool is_first_data_loss =
-      !page && page.error().code == ErrorCode::kDataLoss && !std::exchange(call->has_seen_data_loss, true);
-  if (is_first_data_loss || (!page && call->failed_file != call->scan->get_failed_extent().file)) {
+      !page && page.error().code == ErrorCode::kDataLoss && std::exchange(call->lost_file, file) != file;
+  if (is_first_data_loss || (!page && call->failed_file != file)) {
     if (call->attempt_count < kMaxAttemptCount) {
       STORYLOG_COVER("merger.read_restarted");
-      call->failed_file = call->scan->get_failed_extent().file;
+      call->failed_file = file;
       return restart_call(call, Freshness::kCurrent);
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};

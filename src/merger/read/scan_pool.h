@@ -37,8 +37,8 @@ class ScanPool {
     std::unique_ptr<TierScan> scan;
     MonotonicTime scan_start_time;
     std::optional<SegmentFileId> failed_file;  // Of the previous attempt.
+    std::optional<SegmentFileId> lost_file;    // Of the last attempt that has failed with kDataLoss.
     bool has_tried_prefix_rollup = false;
-    bool has_seen_data_loss = false;
     bool has_refreshed_record = false;
     int attempt_count = 0;
   };

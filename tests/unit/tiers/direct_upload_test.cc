@@ -150,8 +150,13 @@ TEST_P(MergerMachineReboot, PublishesNothingWithinTheGracePeriod) {
   const auto is_published = [&] { return !get_catalog_record().extents.empty(); };
   // Either merger may own the story, so each is the first to start once.
   for (const Host* first_merger : list_mergers()) {
+    ASSERT_EQ(count_merged_files(), 0);
     for (Host* merger : list_mergers()) {
       merger->machine.cut_power();
+      // The power loss may undo the deletion of a file whose second copy had failed.
+      SimulatedDisk& disk = merger->machine.get_disk();
+      for (const std::string& name : disk.list_directory("/data/segments"))
+        disk.relink_file("/data/segments/" + name, "", nullptr);
       ++merger->boot_count;
       merger->restart_time = simulator_.get_time() + GetParam() * 1ms + (merger == first_merger ? 0s : 5s);
     }
