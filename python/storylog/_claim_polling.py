@@ -25,10 +25,13 @@ class ClaimPoller:
         self.delay_seconds = 0.0
         """To wait before that call."""
         self._unfinished_indexes: dict[str, int] = {}  # The caller's order, by id. The next batch comes first.
+        self._searched_states: tuple[str, ...] = _CLAIMABLE_STATES
 
     def handle_listing(self, statuses: "list[ClaimStatus]") -> "list[ClaimStatus] | None":
         """Return the result of the wait, or None if it continues."""
         if "states" in self.arguments:
+            if len(statuses) == _MAX_SEARCH_COUNT:  # Other released claims fill the page, and may need a replay.
+                self._searched_states = ("expired",)
             self._request_batch(_MIN_BATCH_SIZE, [status.operation_id for status in statuses], delay_seconds=0)
             return None
         if claimable := [status for status in statuses if status.state in _CLAIMABLE_STATES]:
@@ -44,7 +47,7 @@ class ClaimPoller:
         elif len(self._unfinished_indexes) <= _MIN_BATCH_SIZE:
             self._request_batch(_MIN_BATCH_SIZE, [], POLL_INTERVAL_SECONDS)
         else:
-            self.arguments = {"states": _CLAIMABLE_STATES, "limit": _MAX_SEARCH_COUNT}
+            self.arguments = {"states": self._searched_states, "limit": _MAX_SEARCH_COUNT}
             self.delay_seconds = POLL_INTERVAL_SECONDS
         return None
 

@@ -6,6 +6,7 @@ import dataclasses
 from typing import Any
 
 from . import aio
+from ._arguments import DEFAULT_TIMEOUT_SECONDS
 from ._mcp_replies import MAX_REPLY_BYTES, PREVIEW_CHARACTER_COUNT, convert_errors, count_fitting_items, take_items
 from ._native import format_timestamp
 from ._payloads import encode_json
@@ -13,6 +14,7 @@ from .claims import ClaimStatus, HolderFields
 from .errors import StorylogError
 
 _MAX_LISTED_COUNT = MAX_REPLY_BYTES // 32
+_CONDITIONAL_TIMEOUT_SECONDS = 60
 
 
 def _convert_status(status: ClaimStatus) -> dict[str, Any]:
@@ -53,6 +55,7 @@ class ClaimTools:
         pool: str = "",
         limit: int | None = None,
         keep_alive: bool = False,
+        timeout: float | str | None = None,
     ) -> str:
         """Claim a piece of work, such as a launch, in the story CHRONICLE/STORY. Do the work only if `won` is true.
 
@@ -61,8 +64,11 @@ class ClaimTools:
         With `unchanged_since` (a replay's `complete_through`), the call loses as `stale` if an event of `kinds` and
         `run_ids` came first: replay, and decide again. With `pool`, it loses as `pool_full` while `limit` other claims
         of that pool are held. After OUTCOME_UNKNOWN or a restart, repeat the call: if `state` is "held" and `owner` is
-        yours, your earlier call has won, and `keep_alive` applies.
+        yours, your earlier call has won, and `keep_alive` applies. With `unchanged_since`, `timeout` must exceed the
+        story's acceptance window, and defaults to 60 s instead of 10 s.
         """
+        if timeout is None:
+            timeout = _CONDITIONAL_TIMEOUT_SECONDS if unchanged_since else DEFAULT_TIMEOUT_SECONDS
         with convert_errors():
             claim = await self._client.story(story).claim(
                 operation_id,
@@ -75,6 +81,7 @@ class ClaimTools:
                 run_ids=run_ids,
                 pool=pool,
                 limit=limit,
+                timeout=timeout,
             )
         holder = claim._get_caller()[1]
         is_holder = claim.won or (claim.state, claim.owner) == ("held", owner)

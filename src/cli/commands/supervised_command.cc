@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cerrno>
@@ -76,7 +77,7 @@ Result<void> SupervisedCommand::start_watchdog(const JobOptions& options) {
   descriptors_ = {socket_, pipes[0][1], pipes[1][1], signal_descriptor_};
   if (signal_descriptor_ < 0) return make_start_error(program_, errno);
   const sigset_t stop_signal = make_signal_set({kStopSignal});
-  ::pthread_sigmask(SIG_BLOCK, &stop_signal, &previous_mask_);
+  ::pthread_sigmask(SIG_BLOCK, &stop_signal, nullptr);
   return {};
 }
 
@@ -97,14 +98,25 @@ void SupervisedCommand::request_stop() {
   ::kill(::getpid(), kStopSignal);
 }
 
-void SupervisedCommand::unblock_signals() { ::pthread_sigmask(SIG_SETMASK, &previous_mask_, nullptr); }
+void SupervisedCommand::unblock_signals() {
+  sigset_t pending_signals;
+  ::sigpending(&pending_signals);
+  const auto is_pending = [&](int signal) {
+    return ::sigismember(&pending_signals, signal) == 1 && !is_ignored(signal);
+  };
+  if (!late_signal_time_ && (is_pending(SIGTERM) || is_pending(SIGHUP))) late_signal_time_ = Clock::now();
+  const bool is_overdue = late_signal_time_ && Clock::now() - *late_signal_time_ >= kill_delay_;
+  const sigset_t signals =
+      is_overdue ? make_signal_set({SIGTERM, SIGHUP}) : make_signal_set({SIGINT, SIGQUIT, SIGTSTP});
+  ::pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
 
 CommandExit SupervisedCommand::wait_for_exit() {
   ProcessTree& tree = tree_.value();
   while (true) {
     const int signal = wait_for_signal(signal_descriptor_, exit_ ? -1 : socket_, tree.is_terminating());
     handle_signal(signal);
-    // A scheduler may signal the command too, so all signals are handled before its exit.
+    // All pending signals are handled before the exit that they may have caused.
     if (signal == 0 && !exit_) receive_exit();
     reap_children();
     if (exit_ && watchdog_id_ == 0 && tree.is_empty()) return *exit_;
@@ -147,6 +159,12 @@ void SupervisedCommand::receive_exit() {
   WatchdogReport report{.wait_status = SIGKILL};  // For the case that the watchdog has died.
   if (::recv(socket_, &report, sizeof(report), MSG_DONTWAIT) < 0 && errno == EAGAIN) return;
   const int status = report.wait_status;
+  if (status == 0 && !interrupting_signal_) {
+    // A scheduler may have signalled the command just before this process.
+    constexpr timespec kSignalDelay{.tv_nsec = 100'000'000};
+    const sigset_t signals = make_signal_set({SIGTERM, SIGINT, SIGHUP, SIGQUIT});
+    handle_signal(std::max(::sigtimedwait(&signals, nullptr, &kSignalDelay), 0));
+  }
   // The command ignores that signal as well, unless it has a handler.
   if (!interrupting_signal_ && ignored_signal_ && Clock::now() - ignored_signal_->second < kill_delay_)
     interrupting_signal_ = ignored_signal_->first;

@@ -37,7 +37,8 @@ class SupervisedCommand {
   // Forwards this process's terminating and user-defined signals until no process of the job is left. SIGTSTP stops
   // the job for as long as this process.
   CommandExit wait_for_exit();
-  // Lets pending and later signals take their effect on this process.
+  // Call it repeatedly during a long wait after the job's end. It lets the terminal's signals take their effect on this
+  // process at once, and SIGTERM and SIGHUP after the kill delay. SIGUSR1 and SIGUSR2 stay blocked.
   void unblock_signals();
 
  private:
@@ -55,11 +56,11 @@ class SupervisedCommand {
   int socket_ = -1;
   int signal_descriptor_ = -1;
   std::vector<int> descriptors_;
-  sigset_t previous_mask_{};
   std::optional<int> interrupting_signal_;
   // The last terminating signal that this process was started to ignore, as by nohup, and its time.
   std::optional<std::pair<int, Clock::time_point>> ignored_signal_;
   std::optional<CommandExit> exit_;
+  std::optional<Clock::time_point> late_signal_time_;  // When unblock_signals first found SIGTERM or SIGHUP pending.
 };
 
 }  // namespace storylog::cli

@@ -230,6 +230,15 @@ def test_claims_in_a_pool_and_keeps_the_lease_alive(run_session, story):
     assert [event.payload for event in story.replay(kinds="result").events] == [b"1"]
 
 
+def test_conditional_claim_waits_for_a_long_acceptance_window(run_session, client, story):
+    client.admin().create_story(story.path, acceptance_window=11)
+    since = storylog.format_timestamp(story.append("").timestamp + 1)
+    call = {"story": story.path, "operation_id": "launch", "owner": "agent", "unchanged_since": since}
+    error = run_session(lambda session: session.call_tool("claim", call | {"timeout": 5}))
+    assert error.isError and "UNAVAILABLE" in error.content[0].text
+    assert run_session(lambda session: call_tool(session, "claim", **call))["won"]
+
+
 def test_repeated_claim_keeps_the_lease_of_an_earlier_win_alive(run_session, story):
     story.claim("launch", "agent", lease=600)
 

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+import storylog
 from support.cli import BUILD_DIRECTORY
 from support.waiting import wait_until
 
@@ -38,6 +39,19 @@ def read_state(process_id):
         return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0]
     except (FileNotFoundError, ProcessLookupError):
         return "Z"
+
+
+def is_blocked(process_id, signal_number):
+    mask = Path(f"/proc/{process_id}/status").read_text().partition("SigBlk:")[2].split()[0]
+    return bool(int(mask, 16) >> (signal_number - 1) & 1)
+
+
+def is_quota_exceeded(story):
+    try:
+        story.append("filler")
+    except storylog.QuotaExceededError:
+        return True
+    return False
 
 
 def find_watchdog(job):
@@ -171,3 +185,19 @@ def test_default_owner_has_more_than_the_host_and_process_id(story, start_job):
     job, _ = start_job()
     _host, process_id, suffix = story.list_claims()[0].owner.rsplit(":", 2)
     assert (int(process_id), len(suffix)) == (job.pid, 16)
+
+
+def test_signals_do_not_end_run_while_it_records_a_success(client, chronicle_name, story, start_job, exit_path):
+    exit_path.touch()
+    job, worker_id = start_job()
+    watchdog_id = find_watchdog(job)
+    client.admin().set_quota(chronicle_name, stored_bytes=1)
+    wait_until(lambda: is_quota_exceeded(story))
+    os.kill(worker_id, signal.SIGTERM)
+    wait_until(lambda: not Path(f"/proc/{watchdog_id}").exists())
+    # `run` unblocks SIGTSTP once a call has failed.
+    wait_until(lambda: not is_blocked(job.pid, signal.SIGTSTP))
+    job.send_signal(signal.SIGUSR1)
+    job.terminate()
+    client.admin().set_quota(chronicle_name, stored_bytes=2**40)
+    assert (job.wait(), story.list_claims()[0].state) == (0, "finished")
