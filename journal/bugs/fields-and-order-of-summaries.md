@@ -11,4 +11,5 @@
 **What remains.** A payload that is nested over 512 deep still loses all its fields, and a summary's `last` still skips NaN (B61). Both results are stored in the archive's statistics, so they need a new format of those,
 and a gate for the partial summaries that 0.5.0's clients decode. They belong in one change.
 
-**Tests.** `PayloadScanner.ReductionKeepsTheMarkOfANumberThatIsNotFinite` and `SummaryRows.SortsTheRowWithoutARunIdOrKindLast`.
+**Tests.** `PayloadScanner.ReductionKeepsTheMarkOfANumberThatIsNotFinite` and `SummaryRows.SortsTheRowWithoutARunIdOrKindLast`. The expected failures are
+`test_last_value_of_a_diverged_run_is_not_an_earlier_one` and `test_deeply_nested_payload_keeps_its_other_fields`.

@@ -57,7 +57,9 @@ StoryRetirer::StoryRetirer(Tiers& tiers) : tiers_(tiers), timer_(tiers.runtime.c
 }
 
 Duration StoryRetirer::get_retirement_delay() const {
-  return tiers_.options.retirement_interval_count * tiers_.options.collect_interval;
+  constexpr Duration kMaxDelay = std::chrono::years(100);  // The product can overflow.
+  const int interval_count = tiers_.options.retirement_interval_count;
+  return interval_count * std::min(tiers_.options.collect_interval, kMaxDelay / interval_count);
 }
 
 void StoryRetirer::schedule_pass(Duration delay) {

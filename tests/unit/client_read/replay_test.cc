@@ -95,6 +95,8 @@ TEST_F(ReplayTest, RejectsInvalidArguments) {
   const Timestamp now = simulator.get_time();
   EXPECT_EQ(run_replay({.start = now, .end = now - 1ns})->get_error_code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(run_replay({.start = Now{}, .end = Now{-1s}})->get_error_code(), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(run_replay({.start = Timestamp::max(), .end = Timestamp::max()}, {"c"})->get_error_code(),
+            ErrorCode::kInvalidArgument);
   EXPECT_EQ(run_replay({.wait = -1s})->get_error_code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(run_replay({.page_bytes = 0})->get_error_code(), ErrorCode::kInvalidArgument);
   EXPECT_EQ(run_replay({}, {})->get_error_code(), ErrorCode::kInvalidArgument);
@@ -273,6 +275,20 @@ TEST_F(ReplayTest, CountsASkippedExpiredRangeAsCompleteOnAStalledPartition) {
   model.expire_story("c/s", now - 1s);
   const auto read = run_replay({.start = now - 1500ms, .end = now, .wait = 0s, .skip_expired = true});
   EXPECT_EQ(read->verdict.value().complete_through, now - 1s);
+}
+
+TEST_F(ReplayTest, SelectionOfAnOpenRangeWaitsForSilentKeepersUntilItsTimeout) {
+  append_events(30);
+  const Timestamp start_time = simulator.get_time();
+  ReplayOptions options{.end = start_time + 2s, .wait = 3s};
+  options.latest = true;
+  options.timeout = 20s;
+  const auto timer = session.get_runtime().create_timer();
+  timer->start(500ms, [this] {
+    for (const FakeNode& keeper : cluster.keepers) keeper.process->pause();
+  });
+  EXPECT_EQ(run_replay(options)->get_error_code(), ErrorCode::kUnavailable);
+  EXPECT_GE(simulator.get_time() - start_time, 20s);
 }
 
 TEST_F(ReplayTest, SpreadsOverReplicasAndAvoidsASilentOne) {

@@ -112,6 +112,20 @@ TEST_F(StoryRetirement, ChangesNoAnswer) {
   EXPECT_FALSE(has_keys(layout_.story.id) || has_key(make_story_key(kStoryPath)));
 }
 
+TEST_F(StoryRetirement, LongCollectIntervalCausesNoPolling) {
+  options_.retirement_interval_count = MergerOptions().retirement_interval_count;
+  options_.collect_interval = 100 * 24h;
+  start_cluster();
+  const auto count_reads = [this] {
+    uint64_t read_count = 0;
+    for (const auto& [key, traffic] : simulator_.get_metadata().get_traffic()) read_count += traffic.read_count;
+    return read_count;
+  };
+  const uint64_t initial_count = count_reads();
+  simulator_.run_for(20s);
+  EXPECT_LT(count_reads() - initial_count, 2000U);
+}
+
 TEST_F(StoryRetirement, LaterStoryOfThePathStartsAtTheDeletion) {
   start_and_archive_events();
   delete_story(layout_.story.id);

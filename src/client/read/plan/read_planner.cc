@@ -27,6 +27,13 @@ Result<void> validate_bound(std::string_view name, const TimeBound& bound) {
   return validate_timestamp(name, std::get<Timestamp>(bound));
 }
 
+// No frontier passes the highest time, so the read of a chronicle would never start.
+Result<void> validate_start(const TimeBound& start) {
+  if (const Timestamp* time = std::get_if<Timestamp>(&start); time != nullptr && *time == Timestamp::max())
+    return Error{ErrorCode::kInvalidArgument, "start must be below Timestamp::max()"};
+  return validate_bound("start", start);
+}
+
 Result<void> validate_sources(const std::vector<std::string>& sources) {
   if (sources.empty()) return Error{ErrorCode::kInvalidArgument, "a read needs at least one story or chronicle"};
   for (const std::string& source : sources) {
@@ -78,9 +85,8 @@ Result<void> validate_specification(const ReadSpecification& specification) {
   }
   for (const Result<void>& valid :
        {specification.pinned_story ? Result<void>() : validate_sources(specification.sources),
-        validate_bound("start", specification.start.value_or(Timestamp())),
-        validate_end_bound("end", specification.end), validate_field_paths(specification.fields),
-        validate_duration("wait", specification.wait.value_or(0ns), 0ns),
+        validate_start(specification.start.value_or(Timestamp())), validate_end_bound("end", specification.end),
+        validate_field_paths(specification.fields), validate_duration("wait", specification.wait.value_or(0ns), 0ns),
         validate_duration("timeout", parameters.timeout, 1ms), validate_filter(parameters.filter)}) {
     if (!valid) return valid;
   }

@@ -74,7 +74,7 @@ void ShardSource::request_page() {
   }
   if (subscription_id_ != 0 || call_.is_active() || !acquire_request_slot()) return;
   const Duration timeout = context_.get_parameters().timeout;
-  call_.start_call(kHedgeDelay, phase_ == Phase::kLeaderless ? std::min(timeout, kBarrierTimeout) : timeout);
+  call_.start_call(kHedgeDelay, can_skip_remainder() ? std::min(timeout, kBarrierTimeout) : timeout);
 }
 
 void ShardSource::end_subscription() {
