@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "core/serialization.h"
 #include "metadata/keys.h"
+#include "simulation/harness/accepted_loss_check.h"
 #include "simulation/harness/fault_injector.h"
 #include "simulation/harness/history_checker.h"
 #include "support/recursive_hash.h"
@@ -17,8 +18,15 @@ constexpr Duration kRecoveryTimeout = 120s;
 
 SimulationReport run_simulation(uint64_t seed) {
   Simulator simulator(seed);
-  Simulation simulation(simulator, draw_scenario(simulator.get_random()));
-  return simulation.make_report(simulation.run_all_phases());
+  const Scenario scenario = draw_scenario(simulator.get_random());
+  Simulation simulation(simulator, scenario);
+  SimulationReport report = simulation.make_report(simulation.run_all_phases());
+  if (!report.violations.empty() || scenario.exceeds_fault_model || !simulator.get_random().draw_bool(0.3))
+    return report;
+  if (const Result<void> checked = check_retries_after_accepted_loss(simulator, simulation.get_cluster(), scenario);
+      !checked)
+    report.violations.push_back("accepted loss: " + checked.error().message);
+  return report;
 }
 
 Simulation::Simulation(Simulator& simulator, Scenario scenario)
