@@ -8,4 +8,4 @@
 
 **Fix.** Only pending rechecks postpone the next ones, and they precede the readers' checks.
 
-**Test.** `AcceptedLoss.EndsTheReportWhileClientsKeepReadingTheRange`.
+**Test.** `AcceptedLoss.EndsTheReportWhileClientsKeepReadingALostRange`.

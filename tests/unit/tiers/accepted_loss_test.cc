@@ -211,19 +211,23 @@ TEST_F(AcceptedLoss, RetryNeedsNoEtcdAtHoldersWithoutACachedRecord) {
   expect_duplicate(0);
 }
 
-TEST_F(AcceptedLoss, EndsTheReportWhileClientsKeepReadingTheRange) {
-  start_and_archive_events();
-  const std::string key = delete_pack(0);
+TEST_F(AcceptedLoss, EndsTheReportWhileClientsKeepReadingALostRange) {
+  start_with_small_packs();
+  archive_ids(1);
+  ASSERT_TRUE(accept_loss({delete_pack(0)}));
+  append_events();
+  wait_until_archived();
+  const std::string key = delete_pack(1);
   restart_nodes();
   ASSERT_EQ(get_replay_error(), ErrorCode::kDataLoss);
   wait_for_problems(testing::Contains(HasSubstr("missing or damaged")));
   const std::vector<NodeEndpoint> mergers = layout_.mergers;
-  const ReadTierRequest request{.story = layout_.story.id, .position = {end_ - 1ns}, .end = end_};
+  const ReadTierRequest request{.story = layout_.story.id, .position = {timestamps_.front()}, .end = end_};
   const PeriodicTimer reader(session_->get_runtime(), 100ms, [&] {
     for (const NodeEndpoint& merger : mergers)
       session_->get_rpc_client().call(merger.address, request, 1s, [](const Result<ReadTierReply>& /*reply*/) {});
   });
-  simulator_.run_for(1s);
+  simulator_.run_for(10s);
   ASSERT_TRUE(accept_loss({key}));
   wait_for_problems(testing::IsEmpty());
 }
