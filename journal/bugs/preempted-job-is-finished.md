@@ -7,7 +7,7 @@
 **Cause.** `record_exit` looked only at the exit status.
 
 **Fix.** `run` releases the claim if it has received a terminating signal before the command's exit. A signal that it was started to ignore counts only if the
-command exits within `--kill-after`, or a hangup under `nohup` would repeat a successful trial. A signal after the exit no longer ends `run` before its first
+command exits within `--kill-after`, and under `nohup`, `SIGHUP` is not forwarded at all. Otherwise it would repeat a successful trial. A signal after the exit no longer ends `run` before its first
 attempt to finish or release the claim.
 
 **Cost.** A job that ignores the signal and completes is run again, unless it finishes its claim itself.

@@ -9,6 +9,7 @@ neither renews nor reports a loss. Another agent wins too.
 
 **Fix.** No status names the owner of a released claim. The leader removes it from the reply to a take, which covers clients of 0.5.0. A keep-alive reports
 a loss if the claim had ended before it began. Reporting every refused first renewal was rejected: during an outage, the owner's finish can precede it.
+A reviewer found false losses when the client's thread started the renewals late, so the start is the time of the caller's call.
 The manual's rule now requires the state `held`.
 
 **Tests.** `EndedClaimTest`, `ClaimTableTest.ReplyToATakeNamesNoOwnerOfAReleasedClaim` and `test_released_claim_is_held_until_its_bound`.

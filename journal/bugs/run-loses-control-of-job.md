@@ -13,6 +13,9 @@ lease below that delay would expire while the job still runs. If both die, two p
 
 Making the command a group leader was rejected, because `setsid` then fails or forks. Control groups and PID namespaces need privileges that jobs lack.
 
+A reviewer found three faults in the first version. It signalled children before their parents, so a nested `run` finished preempted trials. A forwarded `SIGUSR1`
+killed `timeout`, and so did a `SIGHUP` under `nohup`. Parents now come first, and those two signals spare such wrappers.
+
 **Cost.** `run` needs `/proc`, and stores one more renewal before the start. The command inherits two descriptors from 100 on. A process that the command leaves
 behind delays the finish by up to `--kill-after`. If `run` and its watchdog both get `SIGKILL`, a process outside the command's group survives.
 

@@ -75,6 +75,16 @@ TEST_P(KeepAliveTest, RenewalsDoNotWaitBehindAppendsOnASlowLink) {
   EXPECT_EQ(stored_count, kWriterCount);
 }
 
+TEST_P(KeepAliveTest, FinishWhileTheStartIsDelayedIsNoLoss) {
+  ASSERT_TRUE(take_claim(first, "first", {.lease = 10s})->won);
+  ASSERT_TRUE(update_claim(second, ClaimAction::kFinish));
+  simulator.run_for(1s);
+  renewer.emplace(
+      first, kStory, ClaimHolder{claim_id, "first", 1}, [this](Result<void> result) { end = result; }, 2s);
+  simulator.run_for(1s);
+  EXPECT_TRUE(end.value());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, KeepAliveTest, testing::Values(1, 2, 3));
 
 }  // namespace

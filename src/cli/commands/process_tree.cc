@@ -4,6 +4,8 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <csignal>
 #include <cstdlib>
@@ -40,6 +42,15 @@ std::vector<pid_t> parse_namespace_ids(const std::string& status, std::string_vi
 // /proc may be that of an outer PID namespace, in which each process has another id.
 size_t get_namespace_depth() {
   return std::max<size_t>(parse_namespace_ids(read_process_file("self", "status"), "NSpid").size(), 1) - 1;
+}
+
+bool handles_signal(pid_t name, int signal) {
+  const std::string status = read_process_file(std::to_string(name), "status");
+  return std::ranges::any_of(std::array<std::string_view, 2>{"\nSigCgt:", "\nSigBlk:"}, [&](std::string_view label) {
+    const size_t start = status.find(label);
+    return start != std::string::npos &&
+           (std::strtoull(&status[start + label.size()], nullptr, 16) >> (signal - 1)) % 2 == 1;
+  });
 }
 
 pid_t get_own_name() { return parse_id(read_process_file("self", "stat")); }
@@ -94,13 +105,14 @@ std::vector<ProcessTree::Member> ProcessTree::list_members() const {
     const auto [name, group] = child.mapped();
     if (child.key() == own_name && foreign_children_.contains(name)) continue;
     parents.push_back(name);
-    Member member{name, group};
+    Member member{name, group, name, processes.contains(name)};
     if (depth > 0) {
       const std::string status = read_process_file(std::to_string(name), "status");
       const std::vector<pid_t> process_ids = parse_namespace_ids(status, "NSpid");
       const std::vector<pid_t> group_ids = parse_namespace_ids(status, "NSpgid");
       if (std::min(process_ids.size(), group_ids.size()) <= depth) continue;
-      member = {process_ids[depth], group_ids[depth]};
+      member.process_id = process_ids[depth];
+      member.group_id = group_ids[depth];
     }
     if (member.process_id > 0 && member.process_id != watchdog_id_) members.push_back(member);
   }
@@ -109,13 +121,32 @@ std::vector<ProcessTree::Member> ProcessTree::list_members() const {
 
 void ProcessTree::send_signal(int signal) {
   // A group's signal also reaches the processes that were forked since the listing.
-  std::set<pid_t> targets;
-  for (const auto [process_id, group_id] : list_members())
-    targets.insert(group_id > 1 && group_id != protected_group_ ? -group_id : process_id);
+  std::vector<pid_t> targets;
+  std::set<pid_t> known_targets;
+  for (const Member& member : list_members()) {
+    const pid_t target =
+        member.group_id > 1 && member.group_id != protected_group_ ? -member.group_id : member.process_id;
+    if (known_targets.insert(target).second) targets.push_back(target);
+  }
   for (const pid_t target : targets) ::kill(target, signal);
   if (signal == SIGTERM) sigterm_time_ = Clock::now();
   if (signal == SIGCONT) return;
   for (const pid_t target : targets) ::kill(target, SIGCONT);
+}
+
+void ProcessTree::send_user_signal(int signal, pid_t group_id) const {
+  bool is_delivered = false;
+  std::vector<pid_t> other_handlers;
+  for (const Member& member : list_members()) {
+    const bool is_handled = handles_signal(member.name, signal);
+    if (member.group_id != group_id) {
+      if (is_handled) other_handlers.push_back(member.process_id);
+    } else if (is_handled || !member.has_children) {
+      is_delivered |= ::kill(member.process_id, signal) == 0;
+    }
+  }
+  if (is_delivered) return;
+  for (const pid_t process_id : other_handlers) ::kill(process_id, signal);
 }
 
 void ProcessTree::stop_members() const {

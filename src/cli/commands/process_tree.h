@@ -24,6 +24,9 @@ class ProcessTree {
   void set_watchdog(pid_t process_id) { watchdog_id_ = process_id; }
   // `signal` is one that can be caught. Also continues the stopped members, because they would not handle it.
   void send_signal(int signal);
+  // Signals the members of `group_id`, except the parents that it would kill, such as `timeout` or a shell. If that
+  // leaves none, it signals the other members that have a handler.
+  void send_user_signal(int signal, pid_t group_id) const;
   void stop_members() const;
   // Sends SIGTERM unless that was sent within the kill delay, and starts that delay. Later calls do nothing.
   void begin_termination();
@@ -39,11 +42,14 @@ class ProcessTree {
   struct Member {
     pid_t process_id;
     pid_t group_id;
+    pid_t name;  // In /proc.
+    bool has_children;
   };
 
   ProcessTree(Duration kill_delay, pid_t protected_group)
       : kill_delay_(kill_delay), protected_group_(protected_group) {}
 
+  // Parents come first, so that a supervisor gets a signal before it sees its children exit.
   std::vector<Member> list_members() const;
 
   Duration kill_delay_;

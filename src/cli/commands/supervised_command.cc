@@ -127,6 +127,7 @@ CommandExit SupervisedCommand::wait_for_exit() {
 
 void SupervisedCommand::handle_signal(int signal) {
   if (signal == 0 || signal == SIGCHLD || signal == kStopSignal) return;
+  if (signal == SIGHUP && is_ignored(signal)) return;  // Even under nohup, `timeout` would end its command.
   ProcessTree& tree = tree_.value();
   if (signal == SIGTSTP) {
     // The job must not run while no lease is renewed, and it could ignore SIGTSTP.
@@ -135,8 +136,7 @@ void SupervisedCommand::handle_signal(int signal) {
     tree.send_signal(SIGCONT);
   } else if (signal == SIGUSR1 || signal == SIGUSR2) {
     // They would kill the helpers that have left the command's group to avoid its signals.
-    const pid_t group_id = exit_ || command_id_ == 0 ? -1 : ::getpgid(command_id_);
-    if (group_id > 1 && group_id != ::getpgrp()) ::kill(-group_id, signal);
+    if (!exit_ && command_id_ > 0) tree.send_user_signal(signal, ::getpgid(command_id_));
   } else {
     tree.send_signal(signal);
     if (is_ignored(signal)) {

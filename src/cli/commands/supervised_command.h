@@ -57,7 +57,8 @@ class SupervisedCommand {
   int signal_descriptor_ = -1;
   std::vector<int> descriptors_;
   std::optional<int> interrupting_signal_;
-  // The last terminating signal that this process was started to ignore, as by nohup, and its time.
+  // The last terminating signal that this process was started to ignore, as in the background of a script, and its
+  // time.
   std::optional<std::pair<int, Clock::time_point>> ignored_signal_;
   std::optional<CommandExit> exit_;
   std::optional<Clock::time_point> late_signal_time_;  // When unblock_signals first found SIGTERM or SIGHUP pending.

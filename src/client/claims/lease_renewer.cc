@@ -20,12 +20,13 @@ bool is_lease_paused_by(ErrorCode code) {
   return is_retryable(code) || code == ErrorCode::kDataLoss || code == ErrorCode::kQuotaExceeded;
 }
 
-LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end)
+LeaseRenewer::LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end,
+                           Duration start_delay)
     : session_(session),
       story_path_(std::move(story_path)),
       holder_(std::move(holder)),
       on_end_(std::move(on_end)),
-      start_time_(session.get_runtime().get_monotonic_time()),
+      start_time_(session.get_runtime().get_monotonic_time() - start_delay),
       start_timestamp_(session.get_min_timestamp()),
       was_ended_at_start_(has_session_ended_claim()),
       timer_(session.get_runtime().create_timer()) {

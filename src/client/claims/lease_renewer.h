@@ -19,7 +19,9 @@ class LeaseRenewer {
   // `on_end` gets success once the holder has released or finished the claim. It gets kLeaseLost after a takeover or if
   // the claim had ended before this call, and any other refusal that lasts until the lease has ended. Destruction is
   // allowed inside it.
-  LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end);
+  // `start_delay` is how long ago the holder has asked for the renewals.
+  LeaseRenewer(Session& session, std::string story_path, ClaimHolder holder, Callback<void> on_end,
+               Duration start_delay = {});
 
   // Renews without waiting for the interval, because another call may have changed the claim.
   void restart_renewals();

@@ -44,9 +44,11 @@ std::shared_ptr<RenewerMap> get_renewers(client::ClientLoop& loop) {
 class ObservedRenewer {
  public:
   ObservedRenewer(Session& session, const std::string& story_path, const ClaimHolder& holder,
-                  std::shared_ptr<RenewalOutcome> outcome, std::shared_ptr<RenewerMap> renewers)
+                  std::shared_ptr<RenewalOutcome> outcome, std::shared_ptr<RenewerMap> renewers, Duration start_delay)
       : outcome_(std::move(outcome)),
-        renewer_(session, story_path, holder, [this](Result<void> result) { outcome_->set_result(std::move(result)); }),
+        renewer_(
+            session, story_path, holder, [this](Result<void> result) { outcome_->set_result(std::move(result)); },
+            start_delay),
         renewers_(std::move(renewers)),
         entry_(renewers_->emplace(std::tuple(story_path, holder.operation_id, holder.generation), &renewer_)) {}
   ~ObservedRenewer() {
@@ -73,9 +75,11 @@ class KeepAliveState {
   KeepAliveState(std::shared_ptr<ClientThread> thread, std::string story_path, ClaimHolder holder)
       : thread_(std::move(thread)), object_id_(thread_->get_loop()->allocate_object_id()) {
     client::ClientLoop& loop = *thread_->get_loop();
-    const Result<void> posted = loop.post_task(
-        [&loop, id = object_id_, story_path = std::move(story_path), holder = std::move(holder), outcome = outcome_] {
-          loop.get_or_create_object<ObservedRenewer>(id, story_path, holder, outcome, get_renewers(loop));
+    const Result<void> posted =
+        loop.post_task([&loop, id = object_id_, story_path = std::move(story_path), holder = std::move(holder),
+                        outcome = outcome_, call_time = std::chrono::steady_clock::now()] {
+          loop.get_or_create_object<ObservedRenewer>(id, story_path, holder, outcome, get_renewers(loop),
+                                                     std::chrono::steady_clock::now() - call_time);
         });
     if (!posted) outcome_->set_result(posted);
   }

@@ -17,9 +17,10 @@ PROGRAM = BUILD_DIRECTORY / "bin/storylog"
 # After SIGTERM, it exits with status 0 once the file exists.
 WORKER_SOURCE = """
 import os, signal, sys, time
+signal.signal(signal.SIGUSR1, lambda *_: print("checkpoint", flush=True))
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 print(os.getpid(), flush=True)
-signal.sigwait([signal.SIGTERM])
+signal.sigwaitinfo([signal.SIGTERM])
 print("terminated", flush=True)
 while not os.path.exists(sys.argv[1]):
     time.sleep(0.01)
@@ -147,6 +148,34 @@ def test_job_ends_if_run_and_its_watchdog_are_killed(start_job, wrapper):
     wait_until(lambda: read_state(worker_id) == "Z")
 
 
+@pytest.mark.xfail(reason="the kernel kills only the command's process group")
+def test_detached_process_ends_if_run_and_its_watchdog_are_killed(start_job):
+    job, worker_id = start_job(WRAPPERS["daemon"])
+    watchdog_id = find_watchdog(job)
+    job.send_signal(signal.SIGSTOP)
+    os.kill(watchdog_id, signal.SIGKILL)
+    job.kill()
+    wait_until(lambda: read_state(worker_id) == "Z", timeout_seconds=2)
+
+
+@pytest.mark.parametrize("wrapper", ["timeout", "script", "timeout_in_script"])
+def test_user_signal_reaches_the_job_and_spares_its_wrappers(story, start_job, exit_path, wrapper):
+    exit_path.touch()
+    job, worker_id = start_job(WRAPPERS[wrapper])
+    wait_until(lambda: read_state(worker_id) == "S")
+    job.send_signal(signal.SIGUSR1)
+    assert job.stdout.readline() == "checkpoint\n"
+    os.kill(worker_id, signal.SIGTERM)
+    assert (job.wait(), story.list_claims()[0].state) == (0, "finished")
+
+
+def test_nested_run_releases_its_preempted_command(story, start_job, exit_path):
+    exit_path.touch()
+    job, _ = start_job([PROGRAM, "run", story.path, "trial", "--"])
+    job.terminate()
+    assert (job.wait(), [status.state for status in story.list_claims()]) == (0, ["free", "free"])
+
+
 def test_sigtstp_stops_every_process(start_job):
     job, worker_id = start_job(WRAPPERS["daemon"])
     job.send_signal(signal.SIGTSTP)
@@ -165,7 +194,7 @@ def test_preempted_command_that_exits_with_0_is_released(story, start_job, exit_
 
 def test_hangup_under_nohup_does_not_release_a_successful_command(story, start_job, exit_path):
     exit_path.touch()
-    job, worker_id = start_job(kill_after="0s", prefix=["nohup"])
+    job, worker_id = start_job(WRAPPERS["timeout"], prefix=["nohup"])
     job.send_signal(signal.SIGHUP)
     os.kill(worker_id, signal.SIGTERM)
     assert (job.wait(), story.list_claims()[0].state) == (0, "finished")
