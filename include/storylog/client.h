@@ -1,8 +1,8 @@
 // The storylog client. Every class here is a cheap, copyable handle, and is thread-safe unless it says otherwise.
 //
-// A client does its I/O on one background thread. A callback runs exactly once, on that thread or, if the result is
-// already known, inside the call. It must not block or throw. A client does not survive fork: in the child, every
-// call fails with kUnavailable, and connect makes a new client.
+// A client does its I/O on one background thread, and that of its spools on another. A callback runs exactly once, on
+// the first or, if the result is already known, inside the call. It must not block or throw. A client does not survive
+// fork: in the child, every call fails with kUnavailable, and connect makes a new client.
 #pragma once
 
 #include <chrono>

@@ -94,7 +94,7 @@ void resend_events(const Writer& writer, const std::vector<FailureFields>& failu
     events.back().occurred_at = event.occurred_at;
     if (id_horizon_ns) events.back().id_horizon = Timestamp(Duration(*id_horizon_ns));
   }
-  raise_on_error(writer.resend(events));
+  raise_on_error(call_without_gil([&] { return writer.resend(events); }));
 }
 
 py::tuple flush_spool(const Client& client, const std::string& directory, int64_t timeout_ns, bool force) {
@@ -118,20 +118,23 @@ void bind_writer(py::module_& module) {
   });
   py::class_<Writer>(module, "Writer")
       .def("append",
-           [](const Writer& writer, const EventFields& fields) {
+           [](const Writer& writer, const EventFields& fields, bool has_spool) {
              const NewEvent event = make_event(fields);
-             // Taking the GIL back can cost a whole switch interval, so it is released only to block.
-             return get_value_or_raise(writer.has_capacity() ? writer.append(event)
-                                                             : call_without_gil([&] { return writer.append(event); }));
+             // Taking the GIL back can cost a whole switch interval, so it is released only if the call can block.
+             return get_value_or_raise(!has_spool && writer.has_capacity()
+                                           ? writer.append_without_waiting(event)
+                                           : call_without_gil([&] { return writer.append(event); }));
            })
       .def("append_without_waiting",
-           [](const Writer& writer, const EventFields& fields) {
-             return get_value_or_raise(writer.append_without_waiting(make_event(fields)));
+           [](const Writer& writer, const EventFields& fields, bool has_spool) {
+             const auto append = [&, event = make_event(fields)] { return writer.append_without_waiting(event); };
+             return get_value_or_raise(has_spool ? call_without_gil(append) : append());
            })
       .def("flush", [](const Writer& writer) { return run_blocking_call([&] { return writer.flush(); }); })
       .def("resend", &resend_events)
       .def("check_spool", [](const Writer& writer) { raise_on_error(writer.check_spool()); })
-      .def("raise_failures", [](const Writer& writer) { raise_on_error(writer.take_failures()); })
+      .def("raise_failures",
+           [](const Writer& writer) { raise_on_error(call_without_gil([&] { return writer.take_failures(); })); })
       .def("has_capacity", &Writer::has_capacity)
       .def("start_flush", [](const Writer& writer, CompletionQueue& queue,
                              uint64_t token) { writer.notify_when_flushed(queue.make_notification(token)); })
@@ -192,10 +195,14 @@ void bind_story(py::module_& module) {
   py::class_<Story, EventSource>(module, "Story")
       .def("writer",
            [](const Story& story, bool is_ordered, int64_t timeout_ns, size_t max_buffered_bytes,
-              std::optional<std::string> spool_directory, uint64_t max_spool_bytes,
+              const std::optional<std::string>& spool_directory, uint64_t max_spool_bytes,
               const std::optional<HolderFields>& claim) {
-             return story.writer({is_ordered, Duration(timeout_ns), max_buffered_bytes, std::move(spool_directory),
-                                  max_spool_bytes, claim ? std::optional(make_holder(*claim)) : std::nullopt});
+             // The environment is read with the GIL, which excludes a change of os.environ.
+             const WriterOptions options{is_ordered,         Duration(timeout_ns),
+                                         max_buffered_bytes, client::select_spool_directory(spool_directory),
+                                         max_spool_bytes,    claim ? std::optional(make_holder(*claim)) : std::nullopt};
+             if (options.spool_directory == "") return story.writer(options);
+             return call_without_gil([&] { return story.writer(options); });
            })
       .def("append",
            [](const Story& story, const EventFields& fields, int64_t timeout_ns) {

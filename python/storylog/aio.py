@@ -164,11 +164,12 @@ class Writer:
     ) -> AppendFuture:
         """Buffer an event, and wait for space if the buffer was full. Raise instead if earlier events have failed."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
-        was_full = not self._writer.has_capacity()
+        is_full = not self._writer.has_capacity()
+        capacity = self._dispatcher.start_operation(self._writer.start_capacity_wait) if is_full else None
         # The event is buffered before the wait, which keeps the order of the calls and survives a cancellation.
-        future = AppendFuture(self._dispatcher, self._writer.append_without_waiting(event))
-        if was_full:
-            await self._dispatcher.start_operation(self._writer.start_capacity_wait)
+        future = AppendFuture(self._dispatcher, self._writer.append_without_waiting(event, self._has_spool))
+        if capacity is not None:
+            await capacity
         return future
 
     async def resend(self, failed_events: Iterable[FailedEvent]) -> None:

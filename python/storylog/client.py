@@ -132,7 +132,8 @@ class Writer:
         If earlier events have failed, raise an error that has them as `failed_events`, and do not buffer this one.
         With a spool, only `flush` raises for earlier events.
         """
-        return self._writer.append(convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at))
+        event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
+        return self._writer.append(event, self._has_spool)
 
     def resend(self, failed_events: Iterable[FailedEvent]) -> None:
         """Buffer an error's `failed_events` again, with their operation ids. Call it before the next `append`."""

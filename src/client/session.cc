@@ -117,9 +117,36 @@ void Session::request_layout(const ResolveStoryRequest& request, Duration timeou
   call_coordinator(request, timeout, [=, this](const Result<ResolveStoryReply>& reply) {
     if (!reply) return callback(reply.error());
     observe_cluster_time(reply->cluster_time, send_time);
-    add_coordinators(reply->coordinators);
-    callback(cache_layout(request.path, reply->layout));
+    if (resolution_observer_) resolution_observer_(request.path, *reply);
+    callback(adopt_resolution(request.path, *reply));
   });
+}
+
+const StoryLayout& Session::adopt_resolution(const std::string& path, const ResolveStoryReply& reply) {
+  if (reply.cluster_time != Timestamp()) observe_cluster_time(reply.cluster_time);
+  add_coordinators(reply.coordinators);
+  return cache_layout(path, reply.layout);
+}
+
+std::map<std::string, ResolveStoryReply> Session::list_resolutions() {
+  std::map<std::string, ResolveStoryReply> replies;
+  ResolveStoryReply reply;
+  for (const NodeEndpoint& coordinator : coordinators_) reply.coordinators.push_back(coordinator.address);
+  for (const auto& [path, layout] : layouts_) {
+    reply.cluster_time = clock_offset_ == Duration::min() ? Timestamp() : estimate_cluster_time();
+    reply.layout = layout;
+    for (PartitionRoute& route : reply.layout.routes) {
+      if (const PartitionRoute* newest_route = find_route(route.partition)) route = *newest_route;
+    }
+    replies[path] = reply;
+  }
+  return replies;
+}
+
+void Session::raise_min_timestamp(Timestamp timestamp) {
+  for (Timestamp current = *min_timestamp_; current < timestamp;) {
+    if (min_timestamp_->compare_exchange_weak(current, timestamp)) return;
+  }
 }
 
 void Session::list_mergers(Duration timeout, Callback<ListMergersReply> callback) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 #include <memory>
@@ -120,8 +121,17 @@ class Session {
   void observe_cluster_time(Timestamp cluster_time, MonotonicTime send_time);
 
   // The highest keeper stamp or complete_through that this client has seen. Its later appends are stamped above it.
-  Timestamp get_min_timestamp() const { return min_timestamp_; }
-  void raise_min_timestamp(Timestamp timestamp) { min_timestamp_ = std::max(min_timestamp_, timestamp); }
+  Timestamp get_min_timestamp() const { return *min_timestamp_; }
+  void raise_min_timestamp(Timestamp timestamp);
+
+  // These let two sessions of one client, on different threads, act as one. The first must precede this session's use.
+  void share_min_timestamp(const Session& other) { min_timestamp_ = other.min_timestamp_; }
+  using ResolutionObserver = std::function<void(const std::string& path, const ResolveStoryReply&)>;
+  // `observer` receives each layout that a coordinator supplies.
+  void observe_resolutions(ResolutionObserver observer) { resolution_observer_ = std::move(observer); }
+  // Returns the cached layouts, by path.
+  std::map<std::string, ResolveStoryReply> list_resolutions();
+  const StoryLayout& adopt_resolution(const std::string& path, const ResolveStoryReply& reply);
 
  private:
   // The fields of a ResolveStoryRequest, and its timeout.
@@ -157,7 +167,8 @@ class Session {
   RequestCoalescer<ResolutionKey, StoryLayout> resolutions_;
   std::unique_ptr<WorkerPool> compression_pool_;
   Duration clock_offset_ = Duration::min();  // Estimated cluster time minus monotonic time.
-  Timestamp min_timestamp_;
+  std::shared_ptr<std::atomic<Timestamp>> min_timestamp_ = std::make_shared<std::atomic<Timestamp>>();
+  ResolutionObserver resolution_observer_;
   uint64_t restore_count_ = 0;
   CallbackScope scope_;
 };

@@ -78,6 +78,33 @@ def test_the_first_request_waits_for_the_sync_of_the_header(cluster, tmp_path):
     assert [event["payload"] for event in cluster.replay_events(STORY)] == ["0", "2", "1"]
 
 
+def test_a_stalled_spool_does_not_stop_the_other_calls_of_its_client(cluster, tmp_path):
+    body = f"""
+        import os, threading
+        story = storylog.connect().story({STORY!r})
+        writer = story.writer()
+        writer.append(0).result()
+        control_path = "{tmp_path}/%d" % os.getpid()
+        open(control_path, "w").close()
+        writer.append("is refused, which syncs a file", timestamp=1)
+        while os.path.getsize(control_path) == 0:
+            time.sleep(0.01)
+        started = threading.Event()
+        thread = threading.Thread(target=lambda: [started.set(), writer.append(2).result()])
+        thread.start()
+        started.wait()
+        story.append(1, timeout=60)
+        os.unlink(control_path)
+        thread.join()
+    """
+    with start_job(cluster.endpoint, tmp_path / "spool", body, **make_stall_environment(tmp_path)) as job:
+        try:
+            assert job.wait(120) == 0
+        finally:
+            job.kill()
+    assert [event["payload"] for event in cluster.replay_events(STORY)] == ["0", "1", "2"]
+
+
 @pytest.mark.parametrize("refusal_interval", [100_000, 1000, 2], ids=["first", "some", "half"])
 def test_a_spool_on_a_full_disk_drains_past_refused_events(cluster, tmp_path, refusal_interval):
     spool = tmp_path / "spool"

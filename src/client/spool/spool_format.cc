@@ -227,8 +227,10 @@ SpoolChunk decode_spool_frames(SharedBytes bytes, uint64_t start_offset) {
       chunk.damaged_bytes += std::exchange(chunk.torn_bytes, 0);
       continue;
     }
-    const bool is_torn = chunk.torn_bytes > 0 || (kFrameMagic.starts_with(rest.substr(0, kFrameMagic.size())) &&
-                                                  !starts_with_whole_frame(rest));
+    // After a power loss, a file can have its new size without the new data.
+    const bool is_torn =
+        chunk.torn_bytes > 0 || rest.find_first_not_of('\0') == rest.npos ||
+        (kFrameMagic.starts_with(rest.substr(0, kFrameMagic.size())) && !starts_with_whole_frame(rest));
     const size_t skipped_bytes = std::min(rest.find(kFrameMagic, 1), rest.size());
     (is_torn ? chunk.torn_bytes : chunk.damaged_bytes) += skipped_bytes;
     rest.remove_prefix(skipped_bytes);

@@ -30,7 +30,7 @@ Result<void> ClientThread::wait_for_notification(const std::function<void(Task)>
 
 Result<void> ClientThread::check_can_block() const {
   if (auto usable = loop_->check_process(); !usable) return usable;
-  if (thread_->get_id() != std::this_thread::get_id()) return {};
+  if (!loop_->is_client_thread()) return {};
   return Error{ErrorCode::kInvalidArgument, "a blocking call is not allowed inside a callback of the same client"};
 }
 

@@ -33,8 +33,14 @@ class ClientThread {
   // Runs `operation` on the loop. `callback` runs once: with kUnavailable if the operation discards it.
   template <typename T>
   void start_operation(Operation<T> operation, Callback<T> callback) {
+    start_operation<T>(*loop_, std::move(operation), std::move(callback));
+  }
+
+  // Like the other form, on either of the client's loops.
+  template <typename T>
+  static void start_operation(client::ClientLoop& loop, Operation<T> operation, Callback<T> callback) {
     const auto guard = std::make_shared<CallbackGuard<T>>(std::move(callback));
-    const Result<void> posted = loop_->post_task([&loop = *loop_, operation = std::move(operation), guard] {
+    const Result<void> posted = loop.post_task([&loop, operation = std::move(operation), guard] {
       operation(loop.get_session(), [guard](Result<T> result) { guard->deliver_result(std::move(result)); });
     });
     if (!posted) guard->deliver_result(posted.error());

@@ -35,7 +35,8 @@ bool can_keep_idle_buffer() {
 // Queued logs keep two descriptors each up to a quarter of the process's limit, and then only that of the header.
 bool can_keep_queued_segment() {
   constexpr size_t kLimitDivisor = 8;
-  return queued_log_count < get_descriptor_limit() / kLimitDivisor;
+  constexpr size_t kLoopDescriptorCount = 8;  // A client's two loops have these, and they count towards that share.
+  return queued_log_count + kLoopDescriptorCount < get_descriptor_limit() / kLimitDivisor;
 }
 
 // Syncs all of `logs`, and returns the first failure.
@@ -60,12 +61,17 @@ Result<void> check_segments(const std::vector<std::shared_ptr<client::SpoolLog>>
   return {};
 }
 
+bool is_unobserved(const EventBuffer::ResultReceiver& receiver) {
+  const auto* completion = std::get_if<1>(&receiver);
+  return completion != nullptr && completion->use_count() == 1 && !(*completion)->has_observers();
+}
+
 // Returns whether events of the spool were lost, or may have been.
 bool reports_loss(const Error& error) {
   return error.code == ErrorCode::kDataLoss || error.code == ErrorCode::kOutcomeUnknown;
 }
 
-// The threads on which a client syncs its spools in the background, so that a slow disk does not block its loop.
+// The threads on which a client syncs its spools in the background, so that a slow disk does not block their loop.
 struct SyncPool {
   static constexpr uint64_t kObjectId = 0;  // allocate_object_id never returns it.
   static constexpr size_t kThreadCount = 4;
@@ -97,7 +103,7 @@ class SpoolBuffer::CloseHook {
 class SpoolBuffer::Handle final : public EventBuffer {
  public:
   explicit Handle(std::shared_ptr<SpoolBuffer> buffer) : buffer_(std::move(buffer)) {
-    state_->id = buffer_->loop_->allocate_object_id();
+    state_->id = buffer_->client_loop_->allocate_object_id();
     state_->backlog_loss_count = buffer_->backlog_loss_count_;
     ++buffer_->handle_count_;
   }
@@ -122,10 +128,11 @@ class SpoolBuffer::Handle final : public EventBuffer {
   const std::shared_ptr<HandleState> state_ = std::make_shared<HandleState>();
 };
 
-SpoolBuffer::SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, std::string directory,
+SpoolBuffer::SpoolBuffer(std::shared_ptr<client::ClientLoop> client_loop, std::string story_path, std::string directory,
                          WriterOptions options)
-    : loop_(std::move(loop)),
-      id_(loop_->allocate_object_id()),
+    : client_loop_(std::move(client_loop)),
+      loop_(client_loop_->get_spool_loop()),
+      id_(client_loop_->allocate_object_id()),
       story_path_(std::move(story_path)),
       directory_(std::move(directory)),
       options_(std::move(options)),
@@ -229,10 +236,7 @@ Result<void> SpoolBuffer::write_event(const NewEvent& event, ResultReceiver& rec
 
 // Keeps the memory of a long outage constant, unless the application retains its futures.
 void SpoolBuffer::discard_unobserved_results() {
-  std::erase_if(pending_results_, [](const PendingResult& pending) {
-    const auto* completion = std::get_if<1>(&pending.receiver);
-    return completion != nullptr && completion->use_count() == 1 && !(*completion)->has_observers();
-  });
+  std::erase_if(pending_results_, [](const PendingResult& pending) { return is_unobserved(pending.receiver); });
   retained_result_count_ = pending_results_.size();
 }
 
@@ -240,7 +244,7 @@ FlushResult SpoolBuffer::take_failures(HandleState& handle) {
   if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
   if (!open_result_) return WriterError{open_result_.error()};
   handle.failure_bytes = 0;
-  if (FlushResult result = loop_->get_failure_log().take_failures(handle.id); !result) return result;
+  if (FlushResult result = client_loop_->get_failure_log().take_failures(handle.id); !result) return result;
   const std::lock_guard lock(mutex_);
   if (std::exchange(handle.backlog_loss_count, backlog_loss_count_.load()) != backlog_loss_count_)
     return WriterError{backlog_loss_};
@@ -256,7 +260,7 @@ void SpoolBuffer::request_flush() {
 
 void SpoolBuffer::notify_on_capacity(const Task& task) {
   const Result<void> posted = loop_->post_task([self = shared_from_this(), task] {
-    self->capacity_waiters_.push_back(task);
+    self->capacity_waiters_.push_back([&loop = *self->loop_, task] { loop.run_callback(task); });
     self->run_waiters();
   });
   if (!posted) task();
@@ -264,8 +268,9 @@ void SpoolBuffer::notify_on_capacity(const Task& task) {
 
 void SpoolBuffer::notify_when_flushed(Task task) {
   if (!loop_->check_process()) return task();
-  if (loop_->post_task([self = shared_from_this(), task] { self->add_flush_waiter(task); })) return;
-  loop_->get_close_completion().add_observer([task = std::move(task)](const Result<void>&) { task(); });
+  const Task waiter = [&loop = *loop_, task] { loop.run_callback(task); };
+  if (loop_->post_task([self = shared_from_this(), waiter] { self->add_flush_waiter(waiter); })) return;
+  client_loop_->get_close_completion().add_observer([task = std::move(task)](const Result<void>&) { task(); });
 }
 
 void SpoolBuffer::activate_buffer() {
@@ -477,7 +482,7 @@ void SpoolBuffer::resolve_spooled_results(bool includes_futures) {
   }
   lock.unlock();
   for (PendingResult& pending : resolved_results)
-    EventBuffer::deliver_result(pending.receiver, make_spooled_error(std::move(pending.operation_id)));
+    deliver_result(std::move(pending.receiver), make_spooled_error(std::move(pending.operation_id)));
 }
 
 void SpoolBuffer::handle_close() {
@@ -491,7 +496,7 @@ void SpoolBuffer::handle_close() {
   queued_log_count -= std::exchange(queued_logs_, {}).size();
   {
     const std::lock_guard lock(mutex_);
-    if (sync_error_ && reports_loss(*sync_error_)) loop_->get_failure_log().add_loss(id_, *sync_error_);
+    if (sync_error_ && reports_loss(*sync_error_)) client_loop_->get_failure_log().add_loss(id_, *sync_error_);
   }
   has_timed_out_ = true;  // No append may wait for capacity any more.
   resolve_spooled_results(/*includes_futures=*/true);
@@ -508,9 +513,16 @@ void SpoolBuffer::handle_result(const client::SpoolLog& log, const client::Spool
   if (&log != log_.get()) return;
   sent_offset_ = log_->get_sent_offset();
   has_new_acknowledgement_ |= result.has_value();
-  const std::optional<ResultReceiver> receiver = take_receiver(event.end_offset);
+  std::optional<ResultReceiver> receiver = take_receiver(event.end_offset);
   if (!result && !(receiver && std::holds_alternative<AppendCallback>(*receiver))) log_failure(event, result.error());
-  if (receiver) EventBuffer::deliver_result(*receiver, std::move(result));
+  if (receiver) deliver_result(std::move(*receiver), std::move(result));
+}
+
+void SpoolBuffer::deliver_result(ResultReceiver receiver, AppendResult result) {
+  if (is_unobserved(receiver)) return;
+  loop_->run_callback([receiver = std::move(receiver), result = std::move(result)]() mutable {
+    EventBuffer::deliver_result(receiver, std::move(result));
+  });
 }
 
 void SpoolBuffer::log_failure(const client::SpooledEvent& event, const AppendError& error) {
@@ -520,7 +532,8 @@ void SpoolBuffer::log_failure(const client::SpooledEvent& event, const AppendErr
   HandleState& handle = *range->handle;
   if (handle.failure_bytes > options_.max_buffered_bytes) return;
   handle.failure_bytes += event.view.get_record_size() + sizeof(FailedEvent);
-  loop_->get_failure_log().add_failure(handle.id, client::make_failed_event(event.view, error, event.retry_horizon));
+  client_loop_->get_failure_log().add_failure(handle.id,
+                                              client::make_failed_event(event.view, error, event.retry_horizon));
 }
 
 // Requires `mutex_`.
@@ -538,10 +551,9 @@ std::optional<EventBuffer::ResultReceiver> SpoolBuffer::take_receiver(uint64_t e
     if (std::holds_alternative<AppendCallback>(pending.receiver)) --pending_callback_count_;
     lock.unlock();
     if (pending.end_offset == end_offset) return std::move(pending.receiver);
-    EventBuffer::deliver_result(
-        pending.receiver,
-        AppendError{make_error(ErrorCode::kDataLoss, "the event was damaged in the spool {}", directory_),
-                    std::move(pending.operation_id)});
+    deliver_result(std::move(pending.receiver),
+                   AppendError{make_error(ErrorCode::kDataLoss, "the event was damaged in the spool {}", directory_),
+                               std::move(pending.operation_id)});
   }
 }
 
@@ -586,11 +598,11 @@ void SpoolBuffer::handle_skipped_data(const Error& error) {
   if (!sender_) {
     backlog_loss_ = error;
     ++backlog_loss_count_;
-    return loop_->get_failure_log().add_loss(id_, error);
+    return client_loop_->get_failure_log().add_loss(id_, error);
   }
   discard_sent_ranges();
   // Any writer with unsent events may have lost some.
-  for (const HandleRange& range : handle_ranges_) loop_->get_failure_log().add_loss(range.handle->id, error);
+  for (const HandleRange& range : handle_ranges_) client_loop_->get_failure_log().add_loss(range.handle->id, error);
 }
 
 }  // namespace storylog

@@ -13,8 +13,8 @@
 
 namespace storylog {
 
-// Application threads append events to a spool log, and the client's loop sends them from there, after the backlog of
-// the story's ended writers. Thread-safe.
+// Application threads append events to a spool log, and the client's spool loop sends them from there, after the
+// backlog of the story's ended writers. Thread-safe.
 //
 // If a later writer finds a new backlog, the buffer continues in a successor log, so that this backlog lies between the
 // earlier and the later events, both for its sender and on the disk. Offsets continue across these logs.
@@ -22,7 +22,7 @@ namespace storylog {
 // The buffer is active while it has files or a backlog. It then has senders and a timer, and keeps itself alive.
 class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, client::SpoolObserver {
  public:
-  SpoolBuffer(std::shared_ptr<client::ClientLoop> loop, std::string story_path, std::string directory,
+  SpoolBuffer(std::shared_ptr<client::ClientLoop> client_loop, std::string story_path, std::string directory,
               WriterOptions options);
   ~SpoolBuffer() override;
 
@@ -110,6 +110,7 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   void confirm_outage();
   void resolve_spooled_results(bool includes_futures);
   std::optional<ResultReceiver> take_receiver(uint64_t end_offset);
+  void deliver_result(ResultReceiver receiver, AppendResult result);
   void handle_close();
   bool is_sending_backlog() const { return backlog_sender_ && !backlog_sender_->is_finished(); }
   bool has_sent_through(uint64_t offset) const;
@@ -120,8 +121,9 @@ class SpoolBuffer final : public std::enable_shared_from_this<SpoolBuffer>, clie
   void handle_retry(const Error& error) override;
   void handle_skipped_data(const Error& error) override;
 
+  const std::shared_ptr<client::ClientLoop> client_loop_;  // Has the failure log, and runs the callbacks.
   const std::shared_ptr<client::ClientLoop> loop_;
-  const uint64_t id_;
+  const uint64_t id_;  // On `loop_`, and in the failure log.
   const std::string story_path_;
   const std::string directory_;
   const WriterOptions options_;

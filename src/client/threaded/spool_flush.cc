@@ -172,16 +172,18 @@ void add_counts(SpoolFlushReport& total, const SpoolFlushReport& report) {
 Result<SpoolFlushReport> Client::flush_spool(const std::string& directory, const SpoolFlushOptions& options) const {
   const Result<client::SpoolListing> listing = client::list_spool(directory, "");
   if (!listing) return listing.error();
-  client::ClientLoop& loop = *thread_->get_loop();
-  const Result<StoryReports> reports = thread_->run_operation<StoryReports>(
-      [&loop, logs = listing->ended_logs, options](Session&, const Callback<StoryReports>& callback) {
-        const uint64_t id = loop.allocate_object_id();
-        auto& flusher = loop.get_or_create_object<SpoolFlusher>(id, options);
-        flusher.add_stories(logs, [&loop, id, &flusher, callback] {
-          loop.release_object(id);
-          callback(flusher.take_reports());
-        });
-      });
+  client::ClientLoop& loop = *thread_->get_loop()->get_spool_loop();
+  const auto flush_logs = [&loop, id = thread_->get_loop()->allocate_object_id(), logs = listing->ended_logs, options](
+                              Session&, const Callback<StoryReports>& callback) {
+    auto& flusher = loop.get_or_create_object<SpoolFlusher>(id, options);
+    flusher.add_stories(logs, [&loop, id, &flusher, callback] {
+      loop.release_object(id);
+      callback(flusher.take_reports());
+    });
+  };
+  const Result<StoryReports> reports = thread_->wait_for_callback<StoryReports>([&](Callback<StoryReports> callback) {
+    ClientThread::start_operation<StoryReports>(loop, flush_logs, std::move(callback));
+  });
   if (!reports) return reports.error();
   SpoolFlushReport total{.running_writer_count = listing->running_writer_count, .errors = listing->errors};
   for (const auto& [path, report] : *reports) {

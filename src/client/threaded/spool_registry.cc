@@ -9,8 +9,9 @@
 namespace storylog::client {
 
 std::string select_spool_directory(const std::optional<std::string>& directory) {
+  if (directory) return *directory;
   const char* default_directory = std::getenv("STORYLOG_SPOOL_DIRECTORY");
-  return directory.value_or(default_directory != nullptr ? default_directory : "");
+  return default_directory != nullptr ? default_directory : "";
 }
 
 std::shared_ptr<EventBuffer> SpoolRegistry::open_spool(const std::shared_ptr<ClientLoop>& loop,

@@ -158,3 +158,23 @@ def test_a_child_with_the_process_id_of_its_parent_exits(run_program, story):
         logging.error("child")
     """)
     assert [event.json()["message"] for event in story.replay(kinds="log", wait=60).events] == ["parent", "child"]
+
+
+@pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio.run handles SIGINT from Python 3.11 on")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/handled-interrupt-in-asyncio.md")
+def test_sigint_is_recognized_beside_another_cancellation(run_program):
+    run_program("""
+        import asyncio, contextlib, signal
+
+        async def wait_for_interrupt():
+            async with storylog.aio.connect() as client:
+                task = asyncio.current_task()
+                asyncio.get_running_loop().call_soon(lambda: [task.cancel(), signal.raise_signal(signal.SIGINT)])
+                try:
+                    await asyncio.Event().wait()
+                except asyncio.CancelledError as error:
+                    assert client._dispatcher.is_interrupt(error)
+
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        asyncio.run(wait_for_interrupt())
+    """)

@@ -539,6 +539,13 @@ def test_a_flush_without_a_free_descriptor_reports_no_loss(start_job, unreachabl
     assert job.returncode == 0, error_output
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spool without a story id does not name its cluster")
+def test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_no_other(start_job, cluster, flush_spool):
+    cluster.stop_nodes()
+    start_job(cluster.endpoint, "writer.append(0)\nos._exit(0)").wait()
+    assert flush_spool(expected_status=None).records[-1]["stored_count"] == 0
+
+
 def test_the_events_of_a_deleted_story_need_force(start_job, cluster, story, spool, flush_spool):
     body = "writer.append(0).result(); print(flush=True); input(); writer.append(1); os._exit(0)"
     job = start_job(cluster.endpoint, body)

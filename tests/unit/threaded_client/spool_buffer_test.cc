@@ -16,14 +16,17 @@ class SpoolBufferTest : public testing::Test {
   void SetUp() override { ASSERT_TRUE(writer_.append({.payload = "payload"})); }
   void TearDown() override { std::ignore = client_.close(0s); }
 
-  // Starts a flush, and blocks the client's loop for `pause_duration` in each iteration until the flush has ended or
+  // Starts a flush, and blocks the spool's loop for `pause_duration` in each iteration until the flush has ended or
   // the number of pauses is `max_pause_count`. Returns that number.
   int count_pauses_during_flush(Duration pause_duration, int max_pause_count) {
     pause_loop_ = [=, this] {
       if (is_flushed_ || pause_count_ == max_pause_count) return final_pause_count_.set_value(pause_count_);
       ++pause_count_;
-      std::this_thread::sleep_for(pause_duration);
-      thread_->get_loop()->get_session().schedule_task(1ms, pause_loop_);
+      const std::shared_ptr<client::ClientLoop> loop = thread_->get_loop()->get_spool_loop();
+      EXPECT_TRUE(loop->post_task([=, this] {
+        std::this_thread::sleep_for(pause_duration);
+        loop->get_session().schedule_task(1ms, [this, loop] { loop->run_callback(pause_loop_); });
+      }));
     };
     EXPECT_TRUE(thread_->get_loop()->post_task([this] {
       writer_.notify_when_flushed([this] { is_flushed_ = true; });

@@ -225,6 +225,14 @@ TEST_F(SpoolDirectoryTest, AFailedWriteFailsEachSyncUntilItsEventsAreSent) {
   EXPECT_TRUE(log_.sync_files());
 }
 
+TEST_F(SpoolDirectoryTest, ZerosAfterTheLastFrameAreNotDamage) {
+  append_events(1);
+  const std::string base_path = std::filesystem::path(log_.get_header_path()).replace_extension();
+  std::filesystem::resize_file(fmt::format("{}.{:016x}.events", base_path, 0), log_.get_end_offset() + 300);
+  EXPECT_EQ(send_events(*acquire_ended_log()), 1);
+  EXPECT_FALSE(has_damage_);
+}
+
 TEST_F(SpoolDirectoryTest, AnExistingFileWithTheNameOfASegmentGetsNoEvent) {
   append_events(kSegmentEventCount);
   const std::string base_path = std::filesystem::path(log_.get_header_path()).replace_extension();
