@@ -16,7 +16,9 @@ between a job and a service with its own mount namespace.
 
 The tester's script also expects the few events that were written to an open connection when the cut began. That cannot be done. Take two runs: in one the cut drops the request, and in the other only the reply and the
 TCP acknowledgement. The client observes the same in both. In the second run the event is stored, read by a follower, and expires with its id, after which the cluster's state is the same too. Whatever stores the event
-in the first run stores it twice in the second. Telling them apart takes a record of each id or writer that outlasts the retention without a bound. These events go to `*.refused.jsonl`, and the flush reports them.
+in the first run stores it twice in the second. Telling them apart takes a record of each id or writer that outlasts the retention without a bound. These events go to `*.refused.jsonl`, and the flush reports them. In the script they are
+the four requests that were in flight: 4 of 300 events of a job that survives, and 14 of 200 of a killed one, down from 200. Its packet filter is on the job's own host, so the kernel may know that they were not sent,
+but it keeps trying after a kill, and it knows nothing about a cut further away.
 
 ## Remaining risks
 

@@ -113,7 +113,8 @@ def _wrap_signal_function() -> None:
 
 def _schedule_final_flush() -> None:
     """Defer the flush until no Python code can log: other exit handlers, daemon threads and finalizers still may."""
-    was_interrupted = is_interrupt(getattr(sys, "last_value", None))
+    # An interactive interpreter continues after an exception, and keeps it as last_value.
+    was_interrupted = not hasattr(sys, "ps1") and is_interrupt(getattr(sys, "last_value", None))
     clients = [connection.client for connection in _connections]
     _native.flush_after_finalization(clients, _FLUSH_TIMEOUT_AFTER_INTERRUPT_NS if was_interrupted else None)
 

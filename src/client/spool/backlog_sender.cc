@@ -8,8 +8,15 @@ namespace storylog::client {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kYieldDuration = 5 * kRetryDelay;
 constexpr Duration kResolutionTimeout = 5s;
 constexpr Duration kCachedResolutionTimeout = 1s;
+
+// Returns whether a sender with another token, or of another release, might succeed.
+bool depends_on_sender(ErrorCode code) {
+  return code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
+         code == ErrorCode::kIncompatibleVersion;
+}
 
 }  // namespace
 
@@ -82,6 +89,13 @@ void BacklogSender::replace_log_with_copy() {
   if (!sender_) acquire_log();
 }
 
+// Lets another sender acquire the log.
+void BacklogSender::yield_log() {
+  if (std::exchange(sender_, nullptr)) logs_.front()->limit_attempts();
+  logs_.front()->release_locks();
+  step_timer_->start(kYieldDuration, [this] { acquire_log(); });
+}
+
 bool BacklogSender::has_cached_layout() const {
   return session_.has_cached_layout(logs_.front()->get_story_path(), logs_.front()->get_story_id());
 }
@@ -102,7 +116,7 @@ void BacklogSender::check_story(const Result<StoryLayout>& layout) {
     return skip_log_of_other_story();
   has_resolution_failed_ = is_retryable(layout.error().code);
   step_timer_->start(kRetryDelay, [this] { resolve_story(); });
-  observer_.handle_retry(layout.error());
+  handle_retry(layout.error());
 }
 
 void BacklogSender::skip_log_of_other_story() {
@@ -139,6 +153,7 @@ void BacklogSender::handle_result(const SpoolLog& log, const SpooledEvent& event
 
 void BacklogSender::handle_retry(const Error& error) {
   if (logs_.front()->needs_copy()) step_timer_->start(kRetryDelay, [this] { replace_log_with_copy(); });
+  if (depends_on_sender(error.code)) step_timer_->start(0ms, [this] { yield_log(); });
   observer_.handle_retry(error);
 }
 

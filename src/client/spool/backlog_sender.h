@@ -25,6 +25,7 @@ class BacklogSender final : SpoolObserver {
  private:
   void acquire_log();
   void replace_log_with_copy();
+  void yield_log();
   bool has_cached_layout() const;
   void resolve_story();
   void check_story(const Result<StoryLayout>& layout);

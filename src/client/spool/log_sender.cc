@@ -9,10 +9,11 @@ constexpr uint64_t kMaxPendingBytes = 8 * kMiB;
 // Until the cluster answers, more would only occupy memory, and count as attempted.
 constexpr uint64_t kMaxProbeBytes = 64 * kKiB;
 
-// A user can replace credentials, raise a quota and upgrade, after which the same events are accepted in order.
+// A user can replace credentials, raise a quota, upgrade, and repair or accept a loss, after which the same events are
+// accepted in order.
 bool needs_resend(ErrorCode code) {
   return is_retryable(code) || code == ErrorCode::kUnauthenticated || code == ErrorCode::kPermissionDenied ||
-         code == ErrorCode::kQuotaExceeded || code == ErrorCode::kIncompatibleVersion;
+         code == ErrorCode::kQuotaExceeded || code == ErrorCode::kIncompatibleVersion || code == ErrorCode::kDataLoss;
 }
 
 // Removes the events that start at or above `end_offset`, unless that would make a later read report damage again.

@@ -11,7 +11,6 @@
 namespace storylog::client {
 namespace {
 
-constexpr std::string_view kRefusalSuffix = ".refused.jsonl";
 // Bounds the memory of a sender whose disk stays full.
 constexpr size_t kMaxSegmentCountWithLines = 8;
 

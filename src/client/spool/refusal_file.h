@@ -9,6 +9,8 @@
 
 namespace storylog::client {
 
+constexpr std::string_view kRefusalSuffix = ".refused.jsonl";
+
 struct FrameRange {
   uint64_t start_offset = 0;
   uint64_t end_offset = 0;

@@ -245,4 +245,21 @@ Result<SpoolListing> list_spool(const std::string& directory, std::string_view s
   return SpoolLister(directory, story_path).list_logs();
 }
 
+std::vector<Error> check_refusal_files(const std::string& directory) {
+  std::vector<Error> errors;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(directory, error); !error && entry != end(entry);
+       entry.increment(error)) {
+    const std::string path = entry->path();
+    struct stat status {};
+    if (!path.ends_with(kRefusalSuffix) || ::lstat(path.c_str(), &status) != 0) continue;
+    if (!S_ISREG(status.st_mode) || status.st_uid != ::geteuid() || status.st_size == 0) continue;
+    errors.push_back(make_error(ErrorCode::kDataLoss,
+                                "{} has events that the cluster refused earlier; append or discard them, and then "
+                                "remove that file",
+                                path));
+  }
+  return errors;
+}
+
 }  // namespace storylog::client

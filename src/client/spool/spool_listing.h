@@ -20,4 +20,7 @@ struct SpoolListing {
 // day ago are removed.
 Result<SpoolListing> list_spool(const std::string& directory, std::string_view story_path);
 
+// Returns an error for each of this user's files of refused events in `directory` that is not empty.
+std::vector<Error> check_refusal_files(const std::string& directory);
+
 }  // namespace storylog::client

@@ -200,6 +200,8 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   }
   if (!*is_locked) return has_advanced ? Acquisition::kAdvancing : Acquisition::kBusy;
   header_file_ = std::move(*file);
+  ++header_change_count_;  // An earlier sender may have left a change unsynced.
+  refusal_file_.release_retained_segments();
   if (!header) {
     // The kernel writes files back in any order, so a power loss can keep the segments and not their header.
     std::string bytes(kKiB, '\0');

@@ -124,7 +124,7 @@ class SpoolLog {
   bool try_remove_files();
   // Fails if try_remove_files has left refused events to a later sender, for lack of disk space.
   Result<void> check_refusals() const;
-  // Leaves the files to other senders. No event may be appended afterwards.
+  // Leaves the files to other senders. No event may be appended afterwards, but an ended log may be acquired again.
   void release_locks();
 
  private:
@@ -193,8 +193,8 @@ class SpoolLog {
   uint64_t synced_offset_ = 0;
   uint64_t attempted_offset_ = 0;  // See AttemptedRange. At most the attempt limit.
   uint64_t restored_file_count_ = 0;
-  // These count the header's changes that a request must not precede. An earlier sender may have left one unsynced.
-  uint64_t header_change_count_ = has_ended_ ? 1 : 0;
+  // These count the header's changes that a request must not precede.
+  uint64_t header_change_count_ = 0;
   const std::shared_ptr<std::atomic<uint64_t>> synced_change_count_ = std::make_shared<std::atomic<uint64_t>>(0);
 };
 

@@ -172,6 +172,7 @@ void add_counts(SpoolFlushReport& total, const SpoolFlushReport& report) {
 Result<SpoolFlushReport> Client::flush_spool(const std::string& directory, const SpoolFlushOptions& options) const {
   const Result<client::SpoolListing> listing = client::list_spool(directory, "");
   if (!listing) return listing.error();
+  const std::vector<Error> earlier_refusals = client::check_refusal_files(directory);
   client::ClientLoop& loop = *thread_->get_loop()->get_spool_loop();
   const auto flush_logs = [&loop, id = thread_->get_loop()->allocate_object_id(), logs = listing->ended_logs, options](
                               Session&, const Callback<StoryReports>& callback) {
@@ -190,6 +191,7 @@ Result<SpoolFlushReport> Client::flush_spool(const std::string& directory, const
     add_counts(total, report);
     total.errors.insert(total.errors.end(), report.errors.begin(), report.errors.end());
   }
+  total.errors.insert(total.errors.end(), earlier_refusals.begin(), earlier_refusals.end());
   return total;
 }
 

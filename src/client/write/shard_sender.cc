@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "core/logging.h"
+#include "core/operation_id.h"
+#include "schema/id_record.h"
 #include "schema/protocol/route_messages.h"
 #include "schema/protocol/tick.h"
 
@@ -14,7 +16,17 @@ constexpr size_t kMaxInFlightCount = 64;
 constexpr size_t kMaxSmallInFlightCount = 4;
 constexpr size_t kMinLateReplyCount = 2;
 constexpr Duration kLayoutRefreshInterval = 1s;
+// A keeper gives up the search for a request's ids after a few seconds.
+constexpr Duration kMinSearchTimeout = 2s;
+constexpr size_t kMaxLimitedSearchCount = 8192;
 constexpr MonotonicTime kNever = MonotonicTime::max();
+
+// Returns whether the first event has a generated id that the keeper may have to search in the story's merged events.
+bool starts_with_old_id(const AppendBatch& batch, Timestamp now) {
+  if (batch.appends.empty()) return false;
+  const std::optional<GeneratedId> id = parse_generated_id((*EventRecords(batch.get_records()).begin()).operation_id);
+  return id && id->time < now - kMaxIdLag;
+}
 
 bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
   size_t outcome_count = 0;
@@ -100,8 +112,11 @@ MonotonicTime ShardSender::send_due_batches(MonotonicTime now) {
     const size_t max_bytes = congestion_window_.get_size_bytes();
     is_window_limited_ = counts.in_flight_bytes + batch->get_records().size() > max_bytes;
     if (counts.in_flight_count > 0 && (is_window_limited_ || !can_pipeline_batch(*batch))) break;
-    if (batch->appends.size() > (batch->get_records().size() > max_bytes ? 1 : max_event_count_))
-      queue_.split_batch(batch, max_bytes, max_event_count_);
+    if (last_sequence_ == 0 && starts_with_old_id(*batch, session_.convert_to_cluster_time(now)))
+      max_searched_count_ = 1;
+    const size_t max_count = std::min(max_event_count_, max_searched_count_);
+    if (batch->appends.size() > (batch->get_records().size() > max_bytes ? 1 : max_count))
+      queue_.split_batch(batch, max_bytes, max_count);
     compress_in_background(*batch);
     if (batch->is_compressing) break;
     DeliveryState delivery = batch->delivery;
@@ -168,6 +183,7 @@ const ShardEnd* ShardSender::find_shard_end() const {
 }
 
 bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
+  if (max_searched_count_ != SIZE_MAX) return false;
   const ShardCounts counts = get_counts();
   // A request costs far more than an event, so a slow keeper gets fewer and larger requests.
   const bool can_grow = counts.batch_count == counts.in_flight_count + 1 && !batch.is_sealed() &&
@@ -268,6 +284,8 @@ void ShardSender::handle_outcomes(BatchIterator batch, const Attempt& attempt, c
       reply.cluster_time == Timestamp() ? 0ns : session_.convert_to_cluster_time(now) - reply.cluster_time;
   congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency - std::clamp(reply_delay, 0ns, latency),
                                             reply.commit_latency, is_window_limited_);
+  if (!reply.deferral && latency < kMinSearchTimeout / 2)
+    max_searched_count_ = max_searched_count_ < kMaxLimitedSearchCount ? 2 * max_searched_count_ : SIZE_MAX;
   late_reply_count_ = tick_time && now > *tick_time + reply.tick ? late_reply_count_ + 1 : 0;
   owner_.set_tick(reply.tick);
   if (!reply.dictionary.empty()) compressor_.set_dictionary(reply.dictionary, attempt.send_time);
@@ -308,6 +326,10 @@ void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, 
       !try_raise_id_horizon(*batch))
     queue_.fail_batch(batch, convert_rejection(rejection));
   if (rejection.reason == RejectionReason::kUnavailable) is_clock_suspect_ = true;
+  // The search for an old generated id reads the story's events of its time. For a backlog that can be more than one
+  // request has time for, so the sender continues with one event, and doubles that number while the replies are fast.
+  if (rejection.reason == RejectionReason::kUnavailable && last_progress_time_ - attempt.send_time >= kMinSearchTimeout)
+    max_searched_count_ = 1;
   if (rejection.reason == RejectionReason::kInvalidIdHorizon) owner_.refresh_layout();
   const bool is_shard_unknown = rejection.reason == RejectionReason::kShardNotOpen ||
                                 (rejection.reason == RejectionReason::kIdOwnerEnded && !rejection.shard_end);

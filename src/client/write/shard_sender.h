@@ -107,7 +107,8 @@ class ShardSender {
   MonotonicTime retry_time_;  // In kRecovering.
   ShardEnd shard_end_;        // In kEnding.
 
-  size_t max_event_count_ = SIZE_MAX;  // Of a request.
+  size_t max_event_count_ = SIZE_MAX;     // Of a request.
+  size_t max_searched_count_ = SIZE_MAX;  // Of all requests in flight. See handle_rejection.
   CongestionWindow congestion_window_;
   bool is_window_limited_ = false;  // The congestion window delayed or split the last batch that was due.
   uint64_t last_sequence_ = 0;

@@ -178,3 +178,17 @@ def test_sigint_is_recognized_beside_another_cancellation(run_program):
         signal.signal(signal.SIGINT, signal.default_int_handler)
         asyncio.run(wait_for_interrupt())
     """)
+
+
+def test_an_earlier_ctrl_c_does_not_shorten_the_flush_of_an_interactive_interpreter():
+    lines = """
+        import socket, storylog
+        closed_socket = socket.socket(); closed_socket.bind(("127.0.0.1", 0))
+        story = storylog.connect("127.0.0.1:%d" % closed_socket.getsockname()[1]).story("lab/run")
+        raise KeyboardInterrupt
+        future = story.writer(timeout=3).append(0)
+    """
+    environment = os.environ | {"PYTHONPATH": str(Path(storylog.__file__).parents[1])}
+    command = [sys.executable, "-i"]
+    process = subprocess.run(command, input=textwrap.dedent(lines), env=environment, text=True, capture_output=True)
+    assert "the append timed out" in process.stderr

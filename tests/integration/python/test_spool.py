@@ -490,6 +490,15 @@ def test_refused_events_are_kept_and_do_not_block_the_others(leave_events, story
     assert read_values(story) == [0, 1, 2]
 
 
+def test_flush_fails_while_events_that_another_sender_has_refused_remain(leave_events, story, spool, flush_spool):
+    leave_events({story.path: [{"payload": 0, "timestamp": 1}]})
+    story.writer(spool_directory=spool).append(1).result()
+    (refusal_path,) = spool.glob("*.refused.jsonl")
+    assert str(refusal_path) in flush_spool(expected_status=1).records[0]["message"]
+    refusal_path.unlink()
+    flush_spool()
+
+
 def test_only_flush_raises_for_a_refused_event(story, spool):
     story.append(0, operation_id="taken")
     writer = story.writer(spool_directory=spool)

@@ -126,6 +126,18 @@ def test_benchmark_runs_with_a_token(secure_cluster, chronicle):
     assert summary["violation_count"] == 0 and summary["events_checked_by_digest"] > 0
 
 
+def test_a_denied_writer_lets_another_sender_have_the_leftovers(secure_cluster, chronicle, tmp_path):
+    token = secure_cluster.create_token(f"--read={chronicle}")["token"]
+    path = f"{chronicle}/spooled"
+    secure_cluster.run_command(token, "append", path, "first", "--spool-directory", tmp_path, expected_status=1)
+    with secure_cluster.connect_client(token) as client:
+        writer = client.story(path).writer(spool_directory=tmp_path)
+        with pytest.raises(storylog.PermissionDeniedError):
+            wait_until(writer.flush)
+        secure_cluster.run_admin_command("spool", "flush", "--directory", tmp_path, "--timeout", "60s")
+    assert list_payloads(secure_cluster, path) == ["first"]
+
+
 def test_a_spool_keeps_denied_events_and_no_token(secure_cluster, chronicle, tmp_path):
     token = secure_cluster.create_token(f"--read={chronicle}")["token"]
     arguments = ("append", f"{chronicle}/spooled", "payload", "--spool-directory", tmp_path)

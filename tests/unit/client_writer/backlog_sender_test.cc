@@ -116,6 +116,43 @@ TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSe
   EXPECT_TRUE(requests.back().retry_horizons.empty());
 }
 
+TEST_F(BacklogSenderTest, SendsABacklogInPartsIfTheSearchForAllItsIdsTimesOut) {
+  SpoolLog log(directory.get_path(), kStoryPath, 0);
+  LogSender log_sender(session, *sync_pool, log, *this);
+  max_searchable_count = 10;
+  for (int index = 0; index < 50; ++index)
+    ASSERT_TRUE(log.append_event({kUnstamped, std::to_string(index), "", "", "payload"}));
+  log_sender.flush_events();
+  simulator.run_for(1min);
+  ASSERT_EQ(events.size(), 50);
+  for (size_t index = 0; index < events.size(); ++index) EXPECT_EQ(events[index].operation_id, std::to_string(index));
+}
+
+TEST_F(BacklogSenderTest, StartsWithOneEventIfItsGeneratedIdIsOld) {
+  SpoolLog log(directory.get_path(), kStoryPath, 0);
+  LogSender log_sender(session, *sync_pool, log, *this);
+  max_searchable_count = 1;
+  for (uint32_t index = 0; index < 2; ++index) {
+    const std::string id = format_generated_id({get_cluster_time() - 1min, WriterId{7}, index});
+    ASSERT_TRUE(log.append_event({kUnstamped, id, "", "", "payload"}));
+  }
+  log_sender.flush_events();
+  simulator.run_for(1s);
+  EXPECT_EQ(events.size(), 2);
+}
+
+TEST_F(BacklogSenderTest, KeepsAnEventWhoseIdCannotBeCheckedUntilTheLossIsRepaired) {
+  SpoolLog log(directory.get_path(), kStoryPath, 0);
+  LogSender log_sender(session, *sync_pool, log, *this);
+  has_unreadable_range = true;
+  ASSERT_TRUE(log.append_event({kUnstamped, "id", "", "", "payload"}));
+  log_sender.flush_events();
+  simulator.run_for(5s);
+  has_unreadable_range = false;
+  simulator.run_for(5s);
+  EXPECT_EQ(events.size(), 1);
+}
+
 // The parameter is the number of events that are in flight when the log gets its first generated id.
 struct MixedIdTest : BacklogSenderTest, ::testing::WithParamInterface<uint32_t> {};
 

@@ -129,6 +129,15 @@ void FakeCluster::handle_append(size_t keeper_index, const AppendRequest& reques
     const bool refuses_horizon = rejection->reason == RejectionReason::kInvalidIdHorizon;
     return responder.send_reply({.rejection = rejection, .id_lookback = refuses_horizon ? 250ms : 0ms});
   }
+  size_t event_count = 0;
+  for ([[maybe_unused]] const EventView event : EventRecords(records.view())) ++event_count;
+  if (event_count > max_searchable_count) {
+    last_sequences_.erase({request.writer, request.shard});
+    schedulers_[keeper_index]->schedule_task(3s, [responder] {
+      responder.send_reply({Rejection{RejectionReason::kUnavailable, "the id search timed out"}});
+    });
+    return;
+  }
 
   const Timestamp now = get_cluster_time();
   AppendReply reply{.window_start = now - kAcceptanceWindow,
@@ -178,6 +187,7 @@ AppendOutcome FakeCluster::store_event(const AppendRequest& request, const Event
   } else {
     EXPECT_TRUE(shard.hash_range.contains(compute_routing_hash(event.operation_id)));
   }
+  if (has_unreadable_range) return {AppendStatus::kOriginalLost, 1, get_cluster_time()};
   if (const auto index = event_indexes_.find(event.operation_id); index != event_indexes_.end()) {
     const StoredEvent& original = events[index->second];
     return {original.payload == event.payload ? AppendStatus::kDuplicate : AppendStatus::kConflict, 1,

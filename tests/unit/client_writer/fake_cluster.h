@@ -52,10 +52,12 @@ struct FakeCluster {
   std::function<bool(const EventView&)> defers_event;
   std::function<bool(const AppendRequest&)> drops_request;
   std::function<bool(const AppendRequest&)> loses_reply;  // The client gets kOutcomeUnknown instead.
+  size_t max_searchable_count = SIZE_MAX;                 // A request with more events is rejected after 3 s.
   Duration commit_delay = 2ms;
   Duration tick{};
   Duration clock_step{};
   Timestamp lost_through;
+  bool has_unreadable_range = false;  // Every id may be in it.
   bool serves_shard_lookups = false;
   bool routes_by_writer = false;  // Of the shards of later splits.
 
