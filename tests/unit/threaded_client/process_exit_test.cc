@@ -1,6 +1,7 @@
 #include <dlfcn.h>
 #include <gtest/gtest.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -9,6 +10,18 @@
 
 #include "core/units.h"
 #include "unreachable_client.h"
+
+namespace {
+
+thread_local void (*before_next_clock_read)() = nullptr;
+
+}  // namespace
+
+// Replaces the C library's function, so that a test can run code in the middle of a timed wait.
+extern "C" [[gnu::visibility("default")]] int clock_gettime(clockid_t clock_id, timespec* tp) noexcept {
+  if (before_next_clock_read != nullptr) std::exchange(before_next_clock_read, nullptr)();
+  return static_cast<int>(::syscall(SYS_clock_gettime, clock_id, tp));
+}
 
 namespace storylog {
 namespace {
@@ -57,30 +70,13 @@ TEST(ProcessExitDeathTest, ExitWaitsForCallbacksWithoutAWriter) {
   EXPECT_EXIT(run_program(true), testing::ExitedWithCode(7), "the callback ran");
 }
 
-// Like the flush of std::exit, each handler waits for the thread that sets the value.
+// Like a signal handler that calls std::exit, the hook interrupts the wait, and waits for the thread that sets the value.
 TEST(ProcessExitDeathTest, HandlerThatInterruptsAWaitDoesNotBlockTheResult) {
   const auto run_program = [] {
-    static std::atomic<Completion<int>*> completion = nullptr;
-    static std::atomic<bool> is_in_handler = false;
+    static Completion<int> completion;
     ::alarm(60);
-    std::signal(SIGUSR1, [](int) {
-      for (is_in_handler = true; completion != nullptr;) ::sched_yield();  // NOLINT(bugprone-signal-handler)
-    });
-    for (int index = 0; index < 300; ++index) {
-      Completion<int> value;
-      completion = &value;
-      is_in_handler = false;
-      std::atomic<bool> is_waiting = false;
-      const std::jthread setter([waiter = ::pthread_self(), &is_waiting] {
-        while (!is_waiting) ::sched_yield();
-        ::pthread_kill(waiter, SIGUSR1);
-        while (!is_in_handler) ::sched_yield();
-        completion.load()->set_value(1);
-        completion = nullptr;
-      });
-      while (!value.wait_for(0ns)) is_waiting = true;
-    }
-    std::_Exit(7);
+    before_next_clock_read = [] { std::thread([] { completion.set_value(7); }).join(); };
+    std::_Exit(completion.wait_for(1min) ? completion.get_value() : 1);
   };
   EXPECT_EXIT(run_program(), testing::ExitedWithCode(7), "");
 }
