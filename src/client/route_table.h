@@ -26,6 +26,7 @@ class RouteTable {
   const PartitionRoute* find_route(PartitionId partition) const;
   // Takes the id from a coordinator's current reply. A restored cluster has another one, and may repeat epochs.
   void adopt_cluster(ClusterId cluster);
+  ClusterId get_cluster() const { return cluster_; }
   void update_route(const PartitionRoute& route);
   void wait_for_newer_route(PartitionId partition, Epoch known_epoch, Duration timeout, Task on_done);
   void refresh_route(PartitionId partition);

@@ -21,6 +21,7 @@ Session::Session(Runtime& runtime, std::vector<Address> coordinators,
       rpc_client_(runtime, /*has_priority=*/discover_coordinators != nullptr, kIdleConnectionTimeout),
       renewal_rpc_client_(runtime, /*has_priority=*/false, kIdleConnectionTimeout),
       scheduler_(runtime),
+      configured_coordinators_(coordinators),
       discover_coordinators_(std::move(discover_coordinators)),
       routes_(*this),
       read_state_(std::make_unique<SharedReadState>(runtime.generate_random())) {
@@ -137,6 +138,7 @@ std::map<std::string, ResolveStoryReply> Session::list_resolutions() {
     reply.layout = layout;
     for (PartitionRoute& route : reply.layout.routes) {
       if (const PartitionRoute* newest_route = find_route(route.partition)) route = *newest_route;
+      route.cluster = get_cluster_id();
     }
     replies[path] = reply;
   }

@@ -47,6 +47,9 @@ class Session {
   RpcClient& get_renewal_rpc_client() { return renewal_rpc_client_; }
   client::TaskScheduler& get_scheduler() { return scheduler_; }
   const std::vector<NodeEndpoint>& get_coordinators();
+  const std::vector<Address>& get_configured_coordinators() const { return configured_coordinators_; }
+  // A restored cluster has another id than its original. Zero until a story is resolved.
+  ClusterId get_cluster_id() const { return routes_.get_cluster(); }
   // Returns whether a connection to a coordinator is open. A slow coordinator accepts one, unlike an unreachable one.
   bool is_connected_to_coordinator();
   NodeHealth& get_node_health() { return node_health_; }
@@ -156,6 +159,7 @@ class Session {
   RpcClient rpc_client_;
   RpcClient renewal_rpc_client_;
   client::TaskScheduler scheduler_;
+  const std::vector<Address> configured_coordinators_;
   std::vector<NodeEndpoint> coordinators_;          // Their names are their addresses.
   std::vector<NodeEndpoint> aliased_coordinators_;  // The only element of `coordinators_`, and its aliases.
   std::function<std::vector<Address>()> discover_coordinators_;

@@ -122,7 +122,8 @@ void BacklogSender::check_story(const Result<StoryLayout>& layout) {
 void BacklogSender::skip_log_of_other_story() {
   const SpoolLog& log = *logs_.front();
   finish_log(make_error(ErrorCode::kNotFound,
-                        "the story {:?} of {} was deleted or belongs to another cluster; 'storylog spool "
+                        "the story {:?} of {} was deleted or belongs to another cluster, such as the original of a "
+                        "restored one; 'storylog spool "
                         "flush --force' sends its events to this cluster's story with that path",
                         log.get_story_path(), log.get_header_path()));
 }
@@ -130,6 +131,7 @@ void BacklogSender::skip_log_of_other_story() {
 void BacklogSender::send_log() {
   SpoolLog& log = *logs_.front();
   if (log.try_remove_files()) return finish_log(log.check_refusals());
+  if (!is_forced_ && log.get_origin().excludes_sender(describe_origin(session_))) return skip_log_of_other_story();
   Task on_story_change;
   if (!is_forced_ && log.get_story_id())
     on_story_change = [this] { step_timer_->start(0ms, [this] { skip_log_of_other_story(); }); };

@@ -35,6 +35,10 @@ WriterId generate_adjacent_writer_id(Runtime& runtime, WriterId other) {
 
 }  // namespace
 
+SpoolOrigin describe_origin(const Session& session) {
+  return {session.get_cluster_id(), session.get_configured_coordinators()};
+}
+
 LogSender::LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer,
                      Task on_story_change)
     : session_(session),
@@ -174,7 +178,7 @@ bool LogSender::accept_story(StoryId story) {
     report_story_change();
     return false;
   }
-  log_.save_story_id(story);
+  log_.save_story_id(story, describe_origin(session_));
   return true;
 }
 

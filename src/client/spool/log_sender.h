@@ -25,6 +25,9 @@ class SpoolObserver {
   virtual void handle_skipped_data(const Error& error) = 0;
 };
 
+// Returns what a log records of the cluster to which `session` is connected.
+SpoolOrigin describe_origin(const Session& session);
+
 // Sends the events of one log in order, retrying without limit, and records its progress in the log.
 //
 // After each start or restart, it first sends the events that may have been stored, with the log's id horizon. The

@@ -155,6 +155,30 @@ Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
   return header;
 }
 
+bool SpoolOrigin::excludes_sender(const SpoolOrigin& sender) const {
+  return cluster && sender.cluster && cluster != sender.cluster &&
+         std::ranges::find_first_of(coordinators, sender.coordinators) == coordinators.end();
+}
+
+std::string encode_spool_origin(const SpoolOrigin& origin) {
+  std::string body(view_bytes(origin.cluster.value));
+  for (const std::string& address : origin.coordinators) body += address + '\n';
+  return fmt::format("{}{}", view_bytes(compute_hash64(body)), body);
+}
+
+SpoolOrigin decode_spool_origin(std::string_view bytes) {
+  constexpr size_t kClusterOffset = sizeof(uint64_t);
+  constexpr size_t kAddressOffset = 2 * sizeof(uint64_t);
+  if (bytes.size() < kAddressOffset ||
+      load_value<uint64_t>(bytes.data()) != compute_hash64(bytes.substr(kClusterOffset))) {
+    return {};
+  }
+  SpoolOrigin origin{ClusterId{load_value<uint64_t>(&bytes[kClusterOffset])}};
+  for (size_t start = kAddressOffset, end = 0; (end = bytes.find('\n', start)) != bytes.npos; start = end + 1)
+    origin.coordinators.emplace_back(bytes.substr(start, end - start));
+  return origin;
+}
+
 bool is_unwritten_header(std::string_view bytes) {
   // Some file systems store the size of a file before its data.
   return bytes.empty() || (bytes.size() > kSyncedOffsetOffset && bytes.find_first_not_of('\0') == bytes.npos);

@@ -45,6 +45,20 @@ std::string encode_spool_header(const SpoolHeader& header);
 // Fails with kDataLoss for damage, and with kIncompatibleVersion for the header of a newer release.
 Result<SpoolHeader> decode_spool_header(std::string_view bytes);
 
+// The cluster in which a sender has resolved a log's story. A restore keeps the story's id, so that does not show it.
+struct SpoolOrigin {
+  ClusterId cluster;                      // Zero if unknown.
+  std::vector<std::string> coordinators;  // The sender's configured addresses.
+
+  // A restored cluster at one of the same addresses has replaced the original. Any other may be a rehearsal.
+  bool excludes_sender(const SpoolOrigin& sender) const;
+  bool operator==(const SpoolOrigin&) const = default;
+};
+
+std::string encode_spool_origin(const SpoolOrigin& origin);
+// Returns an unknown origin for damaged bytes.
+SpoolOrigin decode_spool_origin(std::string_view bytes);
+
 struct SpoolStory {
   std::string path;
   StoryId id;

@@ -47,7 +47,7 @@ void read_intact_pages(int descriptor, std::string& bytes, uint64_t offset) {
 }
 
 Result<std::string> read_file_start(const std::string& path, size_t max_bytes) {
-  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW));
+  const FileDescriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK));
   std::string bytes(max_bytes, '\0');
   if (!file || !read_bytes(file.get(), bytes, 0)) return make_errno_error("read", path);
   return bytes;

@@ -138,7 +138,8 @@ class SpoolLister {
         continue;
       }
       if (suffix == kSpoolSegmentSuffix || suffix == kSpoolRetainedSuffix) last_orphans[log_name] = name;
-      if (suffix == kSpoolMarkerSuffix || is_log_file_name(name, kSpoolSyncedSuffix))
+      if (suffix == kSpoolMarkerSuffix || is_log_file_name(name, kSpoolSyncedSuffix) ||
+          is_log_file_name(name, kSpoolOriginSuffix))
         ::unlink(fmt::format("{}/{}", directory_, name).c_str());
     }
     for (const auto& [log_name, segment_name] : last_orphans) {

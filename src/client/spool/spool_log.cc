@@ -15,6 +15,7 @@ namespace {
 
 // A network file system may recover from an I/O error. After this many, the unreadable pages count as damaged.
 constexpr int kMaxReadFailureCount = 8;
+constexpr size_t kMaxOriginBytes = 64 * kKiB;
 constexpr std::string_view kDamagedSuffix = ".damaged";
 // A header is rewritten for a higher id horizon only if that gains this much.
 constexpr Duration kIdHorizonResolution = 100ms;
@@ -115,6 +116,7 @@ std::shared_ptr<SpoolLog> SpoolLog::create_successor(uint64_t previous_sequence)
   auto successor =
       std::make_shared<SpoolLog>(directory_, header_.story_path, std::max(sequence_, previous_sequence), header_.claim);
   successor->header_.story = header_.story;
+  successor->origin_ = origin_;
   successor->sent_offset_ = successor->end_offset_ = end_offset_.load();
   return successor;
 }
@@ -202,6 +204,8 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   header_file_ = std::move(*file);
   ++header_change_count_;  // An earlier sender may have left a change unsynced.
   refusal_file_.release_retained_segments();
+  const Result<std::string> origin = read_file_start(base_path_ + std::string(kSpoolOriginSuffix), kMaxOriginBytes);
+  origin_ = decode_spool_origin(origin ? *origin : "");
   if (!header) {
     // The kernel writes files back in any order, so a power loss can keep the segments and not their header.
     std::string bytes(kKiB, '\0');
@@ -239,6 +243,11 @@ std::string SpoolLog::get_refusal_path() const {
 StoryId SpoolLog::get_story_id() const {
   const std::lock_guard lock(mutex_);
   return header_.story;
+}
+
+SpoolOrigin SpoolLog::get_origin() const {
+  const std::lock_guard lock(mutex_);
+  return origin_;
 }
 
 std::string SpoolLog::get_header_path() const {
@@ -294,6 +303,7 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
     if (created.error().code == ErrorCode::kNotFound && remaining_retry_count > 0)
       return create_header(remaining_retry_count - 1);
   }
+  if (created) write_origin();
   return created;
 }
 
@@ -408,6 +418,15 @@ Result<void> SpoolLog::write_header() {
     header.attempt_limit = encode_cached_limit(header.sent_offset, attempted_offset_, *cache_id_);
   if (write_bytes(header_file_->get_descriptor(), encode_spool_header(header), 0)) return {};
   return make_errno_error("write to the spool", directory_);
+}
+
+// Without the file, only the story's id selects the log's cluster.
+void SpoolLog::write_origin() {
+  if (!origin_.cluster) return;
+  const std::string path = base_path_ + std::string(kSpoolOriginSuffix);
+  ::unlink(path.c_str());
+  const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
+  if (file) std::ignore = write_bytes(file.get(), encode_spool_origin(origin_), 0);
 }
 
 Result<void> SpoolLog::create_segment() {
@@ -577,8 +596,9 @@ void SpoolLog::limit_attempts() {
     std::ignore = write_header();
 }
 
-void SpoolLog::save_story_id(StoryId story) {
+void SpoolLog::save_story_id(StoryId story, const SpoolOrigin& origin) {
   const std::lock_guard lock(mutex_);
+  if (std::exchange(origin_, origin) != origin && header_file_) write_origin();
   if (std::exchange(header_.story, story) != story && header_file_) std::ignore = write_header();
 }
 
@@ -730,7 +750,8 @@ bool SpoolLog::try_remove_files() {
   refusal_file_.release_retained_segments();
   if (refusal_result_) {
     remove_header();
-    ::unlink((base_path_ + std::string(kSpoolSyncedSuffix)).c_str());
+    for (const std::string_view suffix : {kSpoolSyncedSuffix, kSpoolOriginSuffix})
+      ::unlink((base_path_ + std::string(suffix)).c_str());
     if (marker_offset_) ::unlink(get_file_path(*marker_offset_, kSpoolMarkerSuffix).c_str());
   }
   marker_offset_.reset();

@@ -17,6 +17,7 @@ constexpr std::string_view kSpoolHeaderSuffix = ".spool";
 constexpr std::string_view kSpoolNewHeaderSuffix = ".new";
 constexpr std::string_view kSpoolDoneSuffix = ".done";
 constexpr std::string_view kSpoolSyncedSuffix = ".synced";
+constexpr std::string_view kSpoolOriginSuffix = ".origin";
 constexpr std::string_view kSpoolSegmentSuffix = ".events";
 constexpr std::string_view kSpoolMarkerSuffix = ".sent";
 constexpr std::string_view kSpoolRetainedSuffix = ".events.refused";
@@ -79,6 +80,8 @@ class SpoolLog {
   const std::string& get_story_path() const { return header_.story_path; }
   const std::optional<ClaimHolder>& get_claim() const { return header_.claim; }
   StoryId get_story_id() const;
+  // That of an ended log is known once it is acquired.
+  SpoolOrigin get_origin() const;
   std::string get_header_path() const;
   std::string get_refusal_path() const;
   uint64_t get_end_offset() const { return end_offset_; }
@@ -109,7 +112,7 @@ class SpoolLog {
   // `refusals` are those of one chunk. If the disk does not take their lines, their segment is kept until it does.
   void save_refusals(const Refusals& refusals);
   // These two ignore a failed write of the header, which only causes events to be sent again.
-  void save_story_id(StoryId story);
+  void save_story_id(StoryId story, const SpoolOrigin& origin = {});
   void save_sent_offset(uint64_t offset);
   // Fails with kUnavailable for lack of a descriptor, and otherwise with kDataLoss. After the disk has failed a write,
   // it keeps failing until the events concerned are sent.
@@ -156,6 +159,7 @@ class SpoolLog {
   Result<void> confirm_segment_loss(uint64_t start_offset);
   bool has_unsaved_refusal() const;
   Result<void> write_header();
+  void write_origin();
   Result<void> create_segment();
   Result<void> remove_sent_segments();
   Result<void> remove_first_segment();
@@ -171,6 +175,7 @@ class SpoolLog {
   std::mutex sync_mutex_;  // Precedes `mutex_`. Of two concurrent syncs, only one would learn of a failed write.
   mutable std::mutex mutex_;
   SpoolHeader header_;
+  SpoolOrigin origin_;
   RefusalFile refusal_file_;
   uint64_t sequence_ = 0;
   std::string base_path_;  // Of the files, without a suffix.

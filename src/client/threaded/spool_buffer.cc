@@ -339,7 +339,7 @@ void SpoolBuffer::update_backlog_bytes() {
 
 // Without the story's id, a later sender would send a queued log to a story that was deleted and created again.
 void SpoolBuffer::propagate_story_id() {
-  for (const QueuedLog& queued : queued_logs_) queued.log->save_story_id(log_->get_story_id());
+  for (const QueuedLog& queued : queued_logs_) queued.log->save_story_id(log_->get_story_id(), log_->get_origin());
 }
 
 SpoolBuffer::LogList SpoolBuffer::list_own_logs() const {

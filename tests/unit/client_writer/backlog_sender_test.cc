@@ -95,6 +95,28 @@ TEST_F(BacklogSenderTest, DoesNotSkipALogOfTheStoryThatAKeeperReports) {
   EXPECT_EQ(events.size(), 1);
 }
 
+TEST_F(BacklogSenderTest, SendsToARestoredClusterOnlyAtAnAddressOfTheOriginal) {
+  coordinator->resume();
+  session.update_route({.cluster = ClusterId{1}});
+  const SpoolOrigin own_origin = describe_origin(session);
+  ASSERT_TRUE(own_origin.cluster);
+  const ClusterId original_cluster{own_origin.cluster.value + 1};
+  for (const auto& [operation_id, origin] : std::map<std::string, SpoolOrigin>{
+           {"alias", {own_origin.cluster, {"other:1"}}},
+           {"rehearsal", {original_cluster, {"other:1"}}},
+           {"restore", {original_cluster, {"other:1", own_origin.coordinators.front()}}}}) {
+    SpoolLog log(directory.get_path(), kStoryPath, list_spool(directory.get_path(), "")->highest_sequence);
+    ASSERT_TRUE(log.append_event({kUnstamped, operation_id, "", "", "payload"}));
+    log.save_story_id(story_id, origin);
+  }
+  sender.emplace(session, *sync_pool, list_spool(directory.get_path(), "")->ended_logs, /*is_forced=*/false, *this);
+  ASSERT_TRUE(simulator.run_until([&] { return sender->is_finished(); }));
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_EQ(events[1].operation_id, "restore");
+  EXPECT_EQ(error_codes, std::vector{ErrorCode::kNotFound});
+  EXPECT_EQ(list_spool(directory.get_path(), "")->ended_logs.size(), 1);
+}
+
 // Each attempt times out after 2 min, and the sender then restarts.
 TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSent) {
   SpoolLog log(directory.get_path(), kStoryPath, 0);

@@ -70,7 +70,8 @@ TEST(ProcessExitDeathTest, ExitWaitsForCallbacksWithoutAWriter) {
   EXPECT_EXIT(run_program(true), testing::ExitedWithCode(7), "the callback ran");
 }
 
-// Like a signal handler that calls std::exit, the hook interrupts the wait, and waits for the thread that sets the value.
+// Like a signal handler that calls std::exit, the hook interrupts the wait, and waits for the thread that sets the
+// value.
 TEST(ProcessExitDeathTest, HandlerThatInterruptsAWaitDoesNotBlockTheResult) {
   const auto run_program = [] {
     static Completion<int> completion;
