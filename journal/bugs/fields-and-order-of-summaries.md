@@ -8,8 +8,7 @@
 
 **Fix.** The tab is copied, and an absent name has no sort key.
 
-**What remains.** A payload that is nested over 512 deep still loses all its fields, and a summary's `last` still skips NaN (B61). Both results are stored in the archive's statistics, so they need a new format of those,
-and a gate for the partial summaries that 0.5.0's clients decode. They belong in one change.
+**A third find** was that a payload nested over 512 deep lost all its fields, because the recursive scanner refused it. Below that depth, a loop with its own stack now takes over.
+Stored statistics kept that result, so they are [rebuilt](last-skips-nan.md).
 
-**Tests.** `PayloadScanner.ReductionKeepsTheMarkOfANumberThatIsNotFinite` and `SummaryRows.SortsTheRowWithoutARunIdOrKindLast`. The expected failures are
-`test_last_value_of_a_diverged_run_is_not_an_earlier_one` and `test_deeply_nested_payload_keeps_its_other_fields`.
+**Tests.** `PayloadScanner.ReductionKeepsTheMarkOfANumberThatIsNotFinite` and `SummaryRows.SortsTheRowWithoutARunIdOrKindLast`. For the depth, `PayloadScanner.ValidatesAValueAtAnyDepthAlike`.

@@ -15,7 +15,7 @@
 | A filter after "Older" found nothing | The page's `end` stayed | A filter starts at the newest events |
 | NaN steps were a solid line | They were skipped | They interrupt the line, except among means |
 
-**What remains.** The table's "Last" is a summary's `last`, which [skips NaN](fields-and-order-of-summaries.md). The sign of an overflowed sum of mixed signs is guessed from its extremes.
+**What remains.** The sign of an overflowed sum of mixed signs is guessed from its extremes.
 Cosmetic: two values that agree in six digits read the same, a run id of 128 characters widens the page, U+202E reverses its cell, and a story named `..` hides its chronicle's claims.
 
 **Tests.** Eight in `tests/integration/http_api/test_web_page.py`, from `test_huge_values_are_drawn` on.

@@ -45,6 +45,7 @@ class FieldSummary(NamedTuple):
     count: int  # type: ignore[assignment]
     first: float | None
     last: float | None
+    """Also None if the latest value is NaN or infinite."""
     min: float | None
     max: float | None
     sum: float

@@ -18,7 +18,7 @@
 namespace storylog {
 namespace {
 
-constexpr int kMaxDepth = 512;
+constexpr int kMaxRecursionDepth = 512;  // Deeper members have no path, since each level adds a dot.
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::array<std::string_view, 6> kLiterals = {"true", "false", "null", "NaN", "Infinity", "-Infinity"};
 
@@ -126,8 +126,35 @@ class Scanner {
     return number_end != nullptr ? number_end : scan_literal(cursor);
   }
 
+  // Returns the start of the member's value.
+  const char* scan_name(const char* cursor) {
+    cursor = peek(cursor) == '"' ? scan_string(cursor) : nullptr;
+    if (cursor == nullptr || peek(cursor = skip_whitespace(cursor)) != ':') return nullptr;
+    return skip_whitespace(cursor + 1);
+  }
+
+  // Scans an array or object of any depth without recursion.
+  [[gnu::noinline]] const char* scan_nested_value(const char* cursor) {  // NOLINT(misc-no-recursion)
+    std::string closers;
+    while (cursor != nullptr) {
+      const bool is_opener = peek(cursor) == '{' || peek(cursor) == '[';
+      if (is_opener) closers += peek(cursor) == '{' ? '}' : ']';
+      cursor = is_opener ? cursor + 1 : scan_value(cursor, 0);
+      if (cursor == nullptr) break;
+      bool needs_comma = !is_opener;
+      for (; peek(cursor = skip_whitespace(cursor)) == closers.back(); needs_comma = true) {
+        closers.pop_back();
+        ++cursor;
+        if (closers.empty()) return cursor;
+      }
+      if (needs_comma) cursor = peek(cursor) == ',' ? skip_whitespace(cursor + 1) : nullptr;
+      if (cursor != nullptr && closers.back() == '}') cursor = scan_name(cursor);
+    }
+    return nullptr;
+  }
+
   const char* scan_array(const char* cursor, int depth) {  // NOLINT(misc-no-recursion)
-    if (depth > kMaxDepth) return nullptr;
+    if (depth > kMaxRecursionDepth) return scan_nested_value(cursor);
     cursor = skip_whitespace(cursor + 1);
     if (peek(cursor) == ']') return cursor + 1;
     while ((cursor = scan_value(cursor, depth)) != nullptr) {
@@ -140,7 +167,7 @@ class Scanner {
 
   template <bool kReportsMembers>
   const char* scan_object(const char* cursor, size_t prefix_size, int depth) {  // NOLINT(misc-no-recursion)
-    if (depth > kMaxDepth) return nullptr;
+    if (depth > kMaxRecursionDepth) return scan_nested_value(cursor);
     cursor = skip_whitespace(cursor + 1);
     if (peek(cursor) == '}') return cursor + 1;
     while (peek(cursor) == '"') {
@@ -201,7 +228,9 @@ struct NumberHandler {
   static bool enter_object(const MemberPath& /*path*/, std::string_view /*source_name*/) { return true; }
   static void leave_object() {}
   void visit_value(const MemberPath& path, std::string_view /*source_name*/, std::string_view text, bool is_number) {
-    if (is_number) visitor.visit_number(path, text);
+    if (is_number) return visitor.visit_number(path, text);
+    if (text.back() == '\t') text = text.substr(1, text.size() - 3);
+    if (text == "NaN" || text == "Infinity" || text == "-Infinity") visitor.visit_non_finite_number(path);
   }
 };
 

@@ -30,11 +30,12 @@ class NumberVisitor {
 
   // `text` is a JSON number. Both arguments are valid only during the call.
   virtual void visit_number(const MemberPath& path, std::string_view text) = 0;
+  // For NaN, Infinity and -Infinity: bare as Python writes them, or as a string with a tab after it.
+  virtual void visit_non_finite_number(const MemberPath& path) = 0;
 };
 
 // Visits each numeric member whose path has at most kMaxMemberPathBytes. Returns false, perhaps after some visits,
-// unless `payload` is a JSON object with at most 512 levels. A byte order mark is accepted, and so are NaN, Infinity
-// and -Infinity, which Python writes. Those three are not visited.
+// unless `payload` is a JSON object, of any depth. A byte order mark is accepted.
 bool scan_payload_numbers(std::string_view payload, NumberVisitor& visitor);
 
 // Returns the nearest double to a JSON number, with a positive zero, or nothing if it overflows.

@@ -25,6 +25,9 @@ class EventAggregator final : private NumberVisitor {
 
  private:
   void visit_number(const MemberPath& path, std::string_view text) override;
+  void visit_non_finite_number(const MemberPath& path) override;
+  // Adds the field if there is room. Returns the number of fields otherwise.
+  size_t find_or_add_field(const MemberPath& path);
   // Returns the number of fields if `path` is none of them.
   size_t find_field(const MemberPath& path) const;
 
@@ -34,6 +37,7 @@ class EventAggregator final : private NumberVisitor {
   std::bitset<kMaxMemberPathBytes + 1> field_sizes_;
   size_t next_field_index_ = 0;  // The search starts here, because payloads repeat the order of their members.
   std::vector<std::pair<size_t, double>> values_;  // Of the current payload, with their fields.
+  std::vector<size_t> non_finite_fields_;          // Of the current payload.
   std::vector<bool> has_value_;                    // By field.
 };
 

@@ -13,11 +13,8 @@ namespace storylog {
 namespace {
 
 constexpr std::array<std::string_view, 3> kGroupNames = {"story", "run_id", "kind"};
-constexpr std::array<std::pair<std::string_view, double FieldExtremes::*>, 4> kExtremes = {
-    {{"first", &FieldExtremes::first},
-     {"last", &FieldExtremes::last},
-     {"min", &FieldExtremes::min},
-     {"max", &FieldExtremes::max}}};
+constexpr std::array<std::pair<std::string_view, double FieldExtremes::*>, 3> kExtremes = {
+    {{"first", &FieldExtremes::first}, {"min", &FieldExtremes::min}, {"max", &FieldExtremes::max}}};
 
 // The first alternative means that the row has no value.
 using SortKey = std::variant<std::monostate, uint64_t, Timestamp, double, std::string_view>;
@@ -32,6 +29,12 @@ bool is_grouped_by(const SummaryOptions& options, std::string_view name) {
 SortKeyGetter find_statistic(size_t field_index, std::string_view name) {
   if (name == "count")
     return [=](const SummaryTable& table, size_t index) { return table.get_aggregate(index, field_index).count; };
+  if (name == "last") {
+    return [=](const SummaryTable& table, size_t index) {
+      const std::optional<double> value = table.find_last_value(table.get_aggregate(index, field_index));
+      return value ? SortKey(*value) : SortKey();
+    };
+  }
   const auto* extreme = std::ranges::find_if(kExtremes, [&](const auto& entry) { return entry.first == name; });
   if (extreme == kExtremes.end() && name != "sum") return {};
   return [=](const SummaryTable& table, size_t index) -> SortKey {
@@ -89,7 +92,7 @@ SummaryRow build_row(const SummaryTable& table, const SummaryOptions& options, s
   for (size_t field_index = 0; field_index < row.fields.size(); ++field_index) {
     const FieldAggregate& values = table.get_aggregate(group_index, field_index);
     if (values.count > 0)
-      row.fields[field_index] = {values.count, values.first, values.last,
+      row.fields[field_index] = {values.count, values.first, table.find_last_value(values),
                                  values.min,   values.max,   values.sum.round_sum()};
   }
   return row;

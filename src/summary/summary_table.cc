@@ -127,6 +127,16 @@ void SummaryTable::add_value(size_t group_index, size_t field_index, double valu
   aggregate.sum.add_value(value);
 }
 
+void SummaryTable::add_non_finite_value(size_t group_index, size_t field_index, Timestamp timestamp, uint32_t rank) {
+  EventOrder& order = get_mutable_aggregate(group_index, field_index).non_finite_order;
+  if (const EventOrder added{timestamp, story_index_, rank}; is_before(order, added)) order = added;
+}
+
+std::optional<double> SummaryTable::find_last_value(const FieldAggregate& aggregate) const {
+  if (aggregate.count == 0 || is_before(aggregate.last_order, aggregate.non_finite_order)) return std::nullopt;
+  return aggregate.last;
+}
+
 void SummaryTable::add_extremes(FieldAggregate& aggregate, const FieldExtremes& added) const {
   if (aggregate.count == 0) {
     static_cast<FieldExtremes&>(aggregate) = added;
@@ -177,6 +187,13 @@ std::string SummaryTable::encode_column(size_t field_index) const {
     append_order(encoding, aggregate.last_order, groups_[index].last_timestamp);
     for (const double value : {aggregate.last, aggregate.min, aggregate.max}) append_double(encoding, value);
     aggregate.sum.append_encoding(encoding);
+  }
+  // Release 0.5.0 does not read this far.
+  for (size_t index = 0; index < groups_.size(); ++index) {
+    const FieldAggregate& aggregate = get_aggregate(index, field_index);
+    if (aggregate.non_finite_order.timestamp == Timestamp::min() || find_last_value(aggregate)) continue;
+    append_varint(encoding, index);
+    append_order(encoding, aggregate.non_finite_order, groups_[index].last_timestamp);
   }
   return encoding;
 }
@@ -233,6 +250,13 @@ void SummaryTable::add_encoded_column(std::string_view encoding, size_t field_in
       target.sum.add_encoding(reader);
     }
     add_extremes(target, added);
+  }
+  while (!reader.is_at_end()) {
+    const uint64_t index = reader.read_varint();
+    if (index >= groups.size()) throw std::out_of_range("a value that is not finite has no group");
+    const EventOrder order = read_order(groups[index].group.last_timestamp);
+    if (groups[index].target_index != kFilteredGroup)
+      add_non_finite_value(groups[index].target_index, field_index, order.timestamp, order.rank);
   }
 }
 

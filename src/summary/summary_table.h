@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -34,6 +35,7 @@ struct FieldExtremes {
 
 struct FieldAggregate : FieldExtremes {
   ExactSum sum;
+  EventOrder non_finite_order{Timestamp::min()};  // Of the last value that is NaN or infinite. It is not counted.
 };
 
 // Aggregates events by group. The content depends only on the set of events: not on their order, and not on which of
@@ -66,6 +68,7 @@ class SummaryTable {
   // Returns the index of the event's group.
   size_t add_event(std::string_view kind, std::string_view run_id, Timestamp timestamp);
   void add_value(size_t group_index, size_t field_index, double value, Timestamp timestamp, uint32_t rank);
+  void add_non_finite_value(size_t group_index, size_t field_index, Timestamp timestamp, uint32_t rank);
 
   // These encode a table of one story.
   std::string encode_groups() const;
@@ -81,6 +84,8 @@ class SummaryTable {
   GroupKey get_key(size_t group_index) const;
   const std::string& get_story_path(uint32_t story_index) const { return story_paths_[story_index]; }
   const FieldAggregate& get_aggregate(size_t group_index, size_t field_index) const;
+  // Returns nothing without a value, or if the last one is NaN or infinite.
+  std::optional<double> find_last_value(const FieldAggregate& aggregate) const;
   // Of all events. Without any, the first is Timestamp::max() and the last Timestamp::min().
   Timestamp get_first_timestamp() const { return first_timestamp_; }
   Timestamp get_last_timestamp() const { return last_timestamp_; }

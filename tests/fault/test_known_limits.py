@@ -1,7 +1,6 @@
 """Expected failures for the limits and long faults that docs/known-issues.md lists."""
 
 import contextlib
-import json
 import os
 import re
 import time
@@ -201,22 +200,3 @@ def test_replay_of_a_future_timestamp_delays_no_append(shared_cluster):
         writer.story("future-event/story").append("plan", timestamp=timestamp, timeout=TIMEOUT_SECONDS)
         agent.story("future-event/story").replay(end=timestamp + 60 * 10**9, wait=0, timeout=TIMEOUT_SECONDS)
         assert other_story.append("launch", timeout=TIMEOUT_SECONDS).timestamp < timestamp
-
-
-@expect_failure("fields-and-order-of-summaries")
-def test_last_value_of_a_diverged_run_is_not_an_earlier_one(shared_cluster):
-    with storylog.connect(shared_cluster.endpoint) as client:
-        story = client.story("diverged-run/story")
-        for loss in (0.5, float("nan")):
-            story.append({"loss": loss}, timeout=TIMEOUT_SECONDS)
-        summary = story.summarize(fields=["loss"], wait=TIMEOUT_SECONDS, timeout=TIMEOUT_SECONDS)
-    assert summary.rows[0].fields["loss"].last != 0.5
-
-
-@expect_failure("fields-and-order-of-summaries")
-def test_deeply_nested_payload_keeps_its_other_fields(shared_cluster):
-    with storylog.connect(shared_cluster.endpoint) as client:
-        story = client.story("deep-payload/story")
-        story.append(b'{"score":1,"tree":' + b"[" * 600 + b"]" * 600 + b"}", timeout=TIMEOUT_SECONDS)
-        [event] = story.replay(fields=["score"], timeout=TIMEOUT_SECONDS).events
-    assert json.loads(event.payload) == {"score": 1}

@@ -31,6 +31,8 @@ Result<StatisticsIndex> decode_statistics_index(const Extent& pack, std::string_
       unseal_record<StatisticsIndex>(prefix.substr(0, *sections_offset).substr(sizeof(uint64_t)), kMaxIndexBytes);
   if (index && index->file != pack.file)
     return make_error(ErrorCode::kDataLoss, "the statistics of pack {:016x} describe another one", pack.file);
+  if (index && !index->is_omitted && !index->has_all_values)
+    return make_error(ErrorCode::kDataLoss, "release 0.5.0 wrote the statistics of pack {:016x}", pack.file);
   return index;
 }
 

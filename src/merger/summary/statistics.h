@@ -39,9 +39,11 @@ struct StatisticsIndex {
   uint64_t sections_bytes = 0;
   Timestamp first_timestamp;  // Of its events. The epoch without any, like the next one.
   Timestamp last_timestamp;
+  // It has the values that are not finite, and those of payloads of any depth. Release 0.5.0 skipped both.
+  bool has_all_values = false;
 
   STORYLOG_FIELDS((1, file), (2, is_omitted), (3, cell), (4, kinds), (5, sections_bytes), (6, first_timestamp),
-                  (7, last_timestamp))
+                  (7, last_timestamp), (8, has_all_values))
 };
 
 inline bool has_stored_statistics(const Extent& extent) {
@@ -51,7 +53,8 @@ inline bool has_stored_statistics(const Extent& extent) {
 
 // Returns the offset of the sections, given at least the first kStatisticsPrefixBytes of an object, or kDataLoss.
 Result<uint64_t> decode_sections_offset(std::string_view prefix);
-// `prefix` extends at least to the sections. Returns kDataLoss if it is damaged or belongs to another pack.
+// `prefix` extends at least to the sections. Returns kDataLoss if it is damaged, lacks values or belongs to another
+// pack.
 Result<StatisticsIndex> decode_statistics_index(const Extent& pack, std::string_view prefix);
 
 // The sections that one query needs: for each kind, its groups and then one for each field, which may be empty.

@@ -71,7 +71,7 @@ class StatisticsDraft {
     }
     if (size_bytes > std::clamp<size_t>(pack.record_bytes / 2, kNegligibleBytes, kMaxStatisticsBytes))
       return encode_omitted_statistics(pack);
-    StatisticsIndex index{.file = pack.file, .cell = kCells[cell_index_]};
+    StatisticsIndex index{.file = pack.file, .cell = kCells[cell_index_], .has_all_values = true};
     std::string sections;
     const auto append_section = [&](const std::string& content) {
       const size_t offset = sections.size();

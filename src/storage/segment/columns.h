@@ -33,6 +33,7 @@ class ColumnReader {
  public:
   explicit ColumnReader(std::string_view column) : cursor_(column.begin()), end_(column.end()) {}
 
+  bool is_at_end() const { return cursor_ == end_; }
   uint64_t read_varint() { return protozero::decode_varint(&cursor_, end_); }
   uint64_t read_difference(uint64_t base) { return base + protozero::decode_zigzag64(read_varint()); }
   Timestamp read_timestamp(Timestamp base) {

@@ -222,9 +222,10 @@ def test_huge_values_are_drawn(browser, api):
 def test_table_ranks_as_a_summary_does(browser, api):
     scores = {"b": [-2], "\U0001f600": [-2], "\uff5e": [-2], "a": [-2], "none": ["text"], "overflow": [1e308, 1e308]}
     append_events(api, "ui-ranks", [make_probe(run, score=score) for run in scores for score in scores[run]])
-    append_events(api, "ui-ranks", [make_probe("a", loss=1)] * 110)  # The last events have no score.
+    # The last events have no score.
+    append_events(api, "ui-ranks", [make_probe("b", score=float("nan"))] + [make_probe("a", loss=1)] * 110)
     open_complete_view(browser, api, chronicle="ui-ranks", story="story")
-    for statistic, direction in (("sum", "-"), ("sum", ""), ("max", "-")):
+    for statistic, direction in (("last", "-"), ("sum", "-"), ("sum", ""), ("max", "-")):
         query = f"summary?field=score&group_by=run_id&order_by={direction}score.{statistic}"
         expected_runs = [row["run_id"] for row in api.send_request(make_story_url("ui-ranks", query)).records[:-1]]
         open_complete_view(

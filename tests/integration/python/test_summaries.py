@@ -3,6 +3,7 @@
 import asyncio
 import json
 import math
+import os
 from urllib.parse import urlencode
 
 import pytest
@@ -50,6 +51,26 @@ async def summarize_with_asyncio(cluster, path, **options):
         return await client.stories([path]).summarize(**options)
 
 
+def test_run_that_has_diverged_has_no_last_value_in_any_tier(start_cluster):
+    losses = {"diverged": [0.1, math.nan], "infinite": [0.1, -math.inf], "recovered": [math.nan, 0.7], "steady": [0.5]}
+    cluster = start_cluster(settings=FAST_TIERS)
+    with storylog.connect(cluster.endpoint) as client:
+        story = client.story("lab/story")
+        for step in range(2):
+            with story.writer() as writer:
+                for run_id, values in losses.items():
+                    for loss in values[step : step + 1]:  # The packs are large enough to have statistics.
+                        writer.append({"loss": loss, "text": os.urandom(100_000).hex()}, run_id=run_id)
+        end = story.replay(last=1).end
+        for tier in [None, "archive"]:
+            if tier:
+                cluster.wait_for_watermark_above(story.path, "archived_through", storylog.format_timestamp(end))
+            rows = story.summarize(["loss"], group_by=["run_id"], order_by="loss.last", end=end, tier=tier).rows
+            expected_values = [("steady", 0.5), ("recovered", 0.7), ("diverged", None), ("infinite", None)]
+            assert [(row.run_id, row.fields["loss"].last) for row in rows] == expected_values
+            assert [row.fields["loss"].count for row in rows] == [1] * 4
+
+
 def test_every_interface_and_tier_gives_the_same_rows(start_cluster):
     cluster = start_cluster(settings=FAST_TIERS)
     with storylog.connect(cluster.endpoint) as client:
@@ -61,7 +82,7 @@ def test_every_interface_and_tier_gives_the_same_rows(start_cluster):
             assert [(row.run_id, row.count) for row in result.rows] == [('b "é"', 7), ("a", 14), (None, 1)]
             for row in result.rows[:2]:
                 scores = SCORES[row.run_id]
-                expected = (len(scores), scores[0], scores[-1], min(scores), max(scores), math.fsum(scores))
+                expected = (len(scores), scores[0], None, min(scores), max(scores), math.fsum(scores))
                 assert row.fields == {"score": expected, "eval.loss": (2, 2, -1, -1, 2, 1)}
             assert result.rows[2].fields == {"score": NO_VALUES, "eval.loss": NO_VALUES}
             assert asyncio.run(summarize_with_asyncio(cluster, "lab", **OPTIONS)).rows == result.rows

@@ -16,6 +16,7 @@ std::string list_numbers(std::string_view payload) {
     void visit_number(const MemberPath& path, std::string_view text) override {
       numbers.append(path.prefix).append(path.name).append("=").append(text).append(" ");
     }
+    void visit_non_finite_number(const MemberPath& path) override { visit_number(path, "?"); }
     std::string numbers;
   } visitor;
   // An exact allocation lets a sanitizer detect a read beyond the end.
@@ -36,7 +37,8 @@ TEST(PayloadScanner, FindsNumbersInNestedObjectsButNotInArraysOrStrings) {
 
 TEST(PayloadScanner, ReadsWhatPythonAndEditorsWrite) {
   EXPECT_EQ(list_numbers("\xef\xbb\xbf {\r\n\t\"a\" : NaN , \"b\": -Infinity, \"c\": [Infinity], \"d\": 1 }\r\n"),
-            "d=1 ");
+            "a=? b=? d=1 ");
+  EXPECT_EQ(list_numbers("{\"a\":\"NaN\"\t,\"b\":\"NaN\",\"c\":\"\"\t}"), "a=? ");
   EXPECT_EQ(list_numbers(R"({"pr\u00e9cision":1,"\ud83d\ude00":{"a\/b":2},"text":"\ud800","é":3})"),
             "précision=1 😀.a/b=2 é=3 ");
 }
@@ -79,6 +81,24 @@ TEST(PayloadScanner, AcceptsTheSameMutationsAsAnotherParser) {
     accepted_count += is_object ? 1 : 0;
   }
   EXPECT_GT(accepted_count, 10'000);
+}
+
+TEST(PayloadScanner, ValidatesAValueAtAnyDepthAlike) {
+  std::mt19937 random(1);
+  const std::vector<std::string> tokens = {"{", "}", "[", "]", ",", " ", "1", "\"a\":", "\"a\"", "null"};
+  const auto nest_value = [](const std::string& value, size_t depth) {
+    return "{\"a\":" + std::string(depth, '[') + value + std::string(depth, ']') + ",\"b\":1}";
+  };
+  size_t accepted_count = 0;
+  for (int iteration = 0; iteration < 20'000; ++iteration) {
+    std::string value;
+    for (size_t count = random() % 8; count > 0; --count) value += tokens[random() % tokens.size()];
+    const std::string expected = list_numbers(nest_value(value, 20));
+    ASSERT_EQ(list_numbers(nest_value(value, 600)), expected) << value;
+    accepted_count += expected == "b=1 " ? 1 : 0;
+  }
+  EXPECT_GT(accepted_count, 2000);
+  EXPECT_EQ(list_numbers(nest_value(R"({"a" : [1, {}], "b": {"c": []}})", 500'000)), "b=1 ");
 }
 
 TEST(PayloadScanner, ConvertsToTheNearestFiniteDouble) {

@@ -605,6 +605,11 @@ TEST_F(StatisticsTest, LostOrDamagedStatisticsChangeNoAnswerAndAreWrittenAgain) 
   const std::string original = objects_.at(key);
   const std::vector<std::function<void(std::string&)>> damages = {
       [&](std::string& /*bytes*/) { objects_.erase(key); },
+      [&](std::string& bytes) {  // As release 0.5.0 wrote them.
+        StatisticsIndex index = *decode_statistics_index(parse_pack_key(key).value(), bytes);
+        index.has_all_values = false;
+        bytes = encode_statistics_object(index, bytes.substr(*decode_sections_offset(bytes)));
+      },
       [](std::string& bytes) { bytes.resize(5); },
       [](std::string& bytes) { bytes.resize(kStatisticsPrefixBytes); },
       [](std::string& bytes) { bytes.front() ^= 1; },

@@ -47,7 +47,7 @@ function getServerOrder(state, fields) {
 
 /** Returns the value by which the server sorts. A sum that has overflowed is null in JSON. */
 function getFieldValue(field, statistic) {
-  if (field.count === 0) return null;
+  if (field.count === 0 || (statistic !== "sum" && field[statistic] === null)) return null;
   return field[statistic] ?? (field.max + field.min < 0 ? -Infinity : Infinity);
 }
 
