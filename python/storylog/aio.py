@@ -32,7 +32,7 @@ from ._reading import (
     make_replay_result,
 )
 from .claims import WriterClaim
-from .errors import ExpiredError, merge_failed_events
+from .errors import ExpiredError, OverloadedError, merge_failed_events
 from .results import Acknowledgement, Event, EventBatch, FailedEvent, ProgressMark, ReplayResult, SpoolFlushReport
 from .summaries import Summary, SummaryOptions, convert_summary_options
 
@@ -42,6 +42,8 @@ if TYPE_CHECKING:
 
 
 _Item = TypeVar("_Item")
+_MAX_CANCELLED_BYTES = 16 << 20
+_EVENT_OVERHEAD_BYTES = 512
 
 
 class EventStream(BufferedStream, Generic[_Item]):
@@ -151,6 +153,7 @@ class Writer:
         self._dispatcher = dispatcher
         self._writer = writer
         self._has_spool = has_spool
+        self._cancelled_bytes = 0  # Since the buffer last had space. No caller waits for these events.
 
     async def append(
         self,
@@ -165,11 +168,21 @@ class Writer:
         """Buffer an event, and wait for space if the buffer was full. Raise instead if earlier events have failed."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
         is_full = not self._writer.has_capacity()
+        if not is_full:
+            self._cancelled_bytes = 0
+        elif self._cancelled_bytes > _MAX_CANCELLED_BYTES:
+            raise OverloadedError(
+                f"the writer is full, and cancelled appends have added more than {_MAX_CANCELLED_BYTES} bytes to it"
+            )
         capacity = self._dispatcher.start_operation(self._writer.start_capacity_wait) if is_full else None
         # The event is buffered before the wait, which keeps the order of the calls and survives a cancellation.
         future = AppendFuture(self._dispatcher, self._writer.append_without_waiting(event, self._has_spool))
-        if capacity is not None:
-            await capacity
+        try:
+            if capacity is not None:
+                await capacity
+        except asyncio.CancelledError:
+            self._cancelled_bytes += len(event[0]) + _EVENT_OVERHEAD_BYTES
+            raise
         return future
 
     async def resend(self, failed_events: Iterable[FailedEvent]) -> None:

@@ -170,36 +170,48 @@ def test_termination_gives_every_piped_line_a_result(cluster):
     assert len(cluster.replay_events("chronicle/story")) <= 1 + sent_count
 
 
+def write_numbered_lines(path, line_count):
+    path.write_text(
+        "".join(json.dumps({"payload": index, "operation_id": f"step-{index}"}) + "\n" for index in range(line_count))
+    )
+    return path
+
+
+def test_the_lines_of_a_file_after_a_timeout_fail_too(cluster, tmp_path):
+    path = write_numbered_lines(tmp_path / "events.jsonl", 70_000)  # More than the command reads ahead.
+    cluster.append_events("lab/run", [{"payload": "creates the story"}])
+    keeper_names = [keeper["name"] for keeper in cluster.list_nodes("keeper")]
+    try:
+        for name in keeper_names:
+            cluster.signal_node(name, signal.SIGSTOP)
+        result = cluster.run_client_command("append", "lab/run", "--file", path, "--timeout=3s", expected_status=None)
+    finally:
+        for name in keeper_names:
+            cluster.signal_node(name, signal.SIGCONT)
+    assert result.records[-1]["message"] == "line 70000: the event was not sent, because an earlier one timed out"
+
+
 @pytest.mark.parametrize("has_operation_ids", [True, False])
-def test_only_a_pipe_without_operation_ids_continues_after_a_timeout(cluster, has_operation_ids):
+def test_a_live_pipe_continues_after_a_timeout(cluster, has_operation_ids):
     with stream_command(cluster, "append", "lab/run", "--file", "-", "--timeout", "5s") as process:
 
-        def append_line(index):
-            line = {"payload": index} | ({"operation_id": f"step-{index}"} if has_operation_ids else {})
+        def append_line():
+            line = {"payload": 0} | ({"operation_id": str(uuid.uuid4())} if has_operation_ids else {})
             process.stdin.write(json.dumps(line).encode() + b"\n")
             process.stdin.flush()
             return json.loads(process.stdout.readline())
 
-        assert "timestamp" in append_line(0)
+        assert "timestamp" in append_line()
         cluster.stop_nodes()
-        assert "error" in append_line(1)
+        assert "error" in append_line()
         cluster.run_local_command("start")
-        cluster.append_events("lab/run", [{"payload": "the cluster is available"}])
-        assert ("an earlier one timed out" in append_line(2).get("message", "")) == has_operation_ids
+        wait_until(lambda: "timestamp" in append_line())
 
 
 def test_the_lines_after_one_that_a_full_spool_has_refused_fail_too(cluster, tmp_path):
-    arguments = ["--file", "-", "--timeout", "1s", "--spool-directory", tmp_path, "--max-spool-bytes", "1"]
+    path = write_numbered_lines(tmp_path / "events.jsonl", 3)
+    arguments = ["--file", path, "--timeout=1s", "--spool-directory", tmp_path / "spool", "--max-spool-bytes=1"]
     cluster.stop_nodes()
-    with stream_command(cluster, "append", "lab/run", *arguments) as process:
-
-        def append_line(index):
-            process.stdin.write(json.dumps({"payload": index, "operation_id": f"step-{index}"}).encode() + b"\n")
-            process.stdin.flush()
-            return json.loads(process.stdout.readline())
-
-        assert append_line(0)["spooled"]
-        assert append_line(1)["error"] == "OVERLOADED"
-        cluster.run_local_command("start")
-        wait_until(lambda: cluster.run_client_command("replay", "lab", expected_status=None).records[:-1])
-        assert append_line(2)["error"] == "OVERLOADED"
+    records = cluster.run_client_command("append", "lab/run", *arguments, expected_status=1).records
+    assert records[0]["spooled"] and "max_spool_bytes=1" in records[1]["message"]
+    assert "the spool refused an earlier one" in records[2]["message"]

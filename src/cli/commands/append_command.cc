@@ -105,8 +105,8 @@ ExitStatus run_append(const AppendArguments& arguments, Output& output) {
   if (const Result<void> opened = writer.check_spool(); !opened) return output.report_error(opened.error());
   ExitStatus status = ExitStatus::kSuccess;
   if (arguments.file) {
-    FileAppend request{*arguments.file,  arguments.story, arguments.kind,
-                       arguments.run_id, has_spool,       !arguments.is_unordered};
+    FileAppend request{*arguments.file, arguments.story,         arguments.kind,   arguments.run_id,
+                       has_spool,       !arguments.is_unordered, arguments.timeout};
     if (arguments.is_raw) request.raw_paths = arguments.raw_paths;
     status = append_file(request, writer, output);
   } else {

@@ -21,6 +21,8 @@
 namespace storylog::cli {
 namespace {
 
+using TimePoint = std::chrono::steady_clock::time_point;
+
 constexpr size_t kReadBufferBytes = 256 * kKiB;
 constexpr int kInterruptCheckIntervalMs = 50;
 constexpr auto kPipeDrainTimeout = std::chrono::milliseconds(500);
@@ -32,7 +34,9 @@ Error make_read_error(const std::string& file_path) {
 
 bool is_stream(const FileDescriptor& file) { return ::lseek(file.get(), 0, SEEK_CUR) < 0; }
 
-Result<void> read_lines(const FileDescriptor& file, const std::string& file_path, EventSplitter& splitter) {
+// Sets `idle_time` whenever the input has been empty for a while.
+Result<void> read_lines(const FileDescriptor& file, const std::string& file_path, EventSplitter& splitter,
+                        TimePoint& idle_time) {
   std::string buffer(kReadBufferBytes, '\0');
   TextTranscoder transcoder;
   // Unlike a file, a pipe cannot be read again, and its producer may log more when it gets the same signal.
@@ -43,7 +47,9 @@ Result<void> read_lines(const FileDescriptor& file, const std::string& file_path
     if (DeferredInterrupt::is_pending()) deadline = std::min(deadline, is_pipe ? now + kPipeDrainTimeout : now);
     if (now >= deadline) break;
     pollfd input{.fd = file.get(), .events = POLLIN};
-    if (::poll(&input, 1, kInterruptCheckIntervalMs) <= 0) continue;
+    const int ready_count = ::poll(&input, 1, kInterruptCheckIntervalMs);
+    if (ready_count == 0) idle_time = std::chrono::steady_clock::now();
+    if (ready_count <= 0) continue;
     const ssize_t size_bytes = ::read(file.get(), buffer.data(), buffer.size());
     if (size_bytes < 0) return make_read_error(file_path);
     if (size_bytes == 0) {
@@ -61,34 +67,40 @@ Result<void> submit_lines(const FileAppend& request, const Writer& writer, Appen
   const FileDescriptor file(path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return make_read_error(path);
   EventDecoder decoder(request.story_path, request.raw_paths);
-  // The lines after a timeout fail too, so that repeating the input keeps the order. A stream without operation ids
-  // cannot be repeated, and would only lose its later lines.
-  bool is_repeatable = !is_stream(file);
-  const auto is_spool_full = std::make_shared<std::atomic<bool>>(false);
+  const bool can_resume = is_stream(file);
+  bool has_operation_id = false;
+  TimePoint idle_time;
+  // Of the first line that has timed out or found the spool full, since the start or the last resumption.
+  const auto failure_time = std::make_shared<std::atomic<TimePoint>>(TimePoint::max());
   const auto submit_line = [&](uint64_t line_number, const Result<std::string_view>& line) {
     AppendCallback store_result = results.reserve_result(line_number);
     Result<NewEvent> event = line ? decoder.decode_event(*line) : line.error();
     if (!event) return store_result(AppendError{event.error()});
     if (event->kind.empty()) event->kind = request.default_kind;
     if (event->run_id.empty()) event->run_id = request.default_run_id;
-    is_repeatable |= event->operation_id.has_value();
-    if (!request.has_spool) {
-      if (!is_repeatable) std::ignore = writer.take_failures();
-      return writer.append(*event, std::move(store_result));
+    has_operation_id |= event->operation_id.has_value();
+    // The lines after such a failure fail too, so that repeating the input keeps the order. A live stream cannot be
+    // repeated, and would only lose its later lines. Unlike a piped file, it pauses or lasts.
+    if (const TimePoint time = *failure_time;
+        can_resume && time != TimePoint::max() &&
+        (!has_operation_id || idle_time > time || std::chrono::steady_clock::now() - time > request.timeout)) {
+      *failure_time = TimePoint::max();
+      if (!request.has_spool) std::ignore = writer.take_failures();
     }
-    if (*is_spool_full && is_repeatable && request.is_ordered) {
+    if (request.has_spool && request.is_ordered && failure_time->load() != TimePoint::max()) {
       return store_result(
           AppendError{{ErrorCode::kOverloaded, "the event was not spooled, because the spool refused an earlier one"},
                       std::string(event->operation_id.value_or(""))});
     }
-    writer.append(*event, [is_spool_full, store_result = std::move(store_result)](AppendResult result) {
-      const ErrorCode code = result ? ErrorCode::kOutcomeUnknown : result.error().code;
-      if (code != ErrorCode::kOutcomeUnknown && is_retryable(code)) *is_spool_full = true;
+    writer.append(*event, [failure_time, &request, store_result = std::move(store_result)](AppendResult result) {
+      const bool is_spooled = !result && request.has_spool && result.error().code == ErrorCode::kOutcomeUnknown;
+      if (TimePoint none = TimePoint::max(); !result && !is_spooled && is_retryable(result.error().code))
+        failure_time->compare_exchange_strong(none, std::chrono::steady_clock::now());
       store_result(std::move(result));
     });
   };
   EventSplitter splitter(kMaxEventJsonBytes, submit_line, request.raw_paths.has_value());
-  return read_lines(file, path, splitter);
+  return read_lines(file, path, splitter, idle_time);
 }
 
 }  // namespace

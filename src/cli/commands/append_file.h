@@ -16,6 +16,7 @@ struct FileAppend {
   std::string default_run_id;
   bool has_spool = false;
   bool is_ordered = true;
+  Duration timeout = kDefaultTimeout;
   std::optional<RawFieldPaths> raw_paths;  // Present if each line is a payload.
 };
 

@@ -63,6 +63,7 @@ FlushResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, R
   submission.batch.add_event(view, {.callback = on_result,
                                     .retry_horizon = client::get_retry_horizon(event),
                                     .reports_failure = !std::holds_alternative<AppendCallback>(receiver)});
+  has_callback_event_ |= std::holds_alternative<AppendCallback>(receiver);
   submission.receivers.push_back(std::move(receiver));
   submission.size_bytes += size_bytes + kEventOverheadBytes;
   buffered_bytes_ += size_bytes + kEventOverheadBytes;
@@ -266,7 +267,7 @@ void WriteBuffer::fail_submission(Submission& submission) {
 void WriteBuffer::handle_stop(const Error& error) {
   if (!options_.is_ordered) return;
   const std::lock_guard lock(mutex_);
-  stop_error_ = error;
+  if (has_callback_event_) stop_error_ = error;
   for (FailedEvent& failure : std::exchange(stopped_events_, {})) log_failure(std::move(failure));
   for (Submission& submission : submissions_) {
     if (submission.state == Submission::State::kSealed) continue;

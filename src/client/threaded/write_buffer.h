@@ -98,6 +98,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   std::mutex mutex_;
   std::list<Submission> submissions_;
   std::optional<Error> stop_error_;  // From handle_stop until the failures are taken.
+  bool has_callback_event_ = false;  // Otherwise the failure log alone blocks the events after a stop.
   std::atomic<size_t> buffered_bytes_ = 0;
   std::vector<Task> capacity_waiters_;
 

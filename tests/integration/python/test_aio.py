@@ -168,3 +168,19 @@ def test_a_cancelled_append_that_waits_for_buffer_space_is_stored(cluster, signa
             return await story.replay(wait=60, timeout=60)
 
     assert [event.json() for event in asyncio.run(append_events()).events] == list(range(5))
+
+
+def test_cancelled_appends_do_not_fill_the_memory(cluster, signal_keepers):
+    async def append_events():
+        async with storylog.aio.connect(cluster.endpoint) as client:
+            writer = client.story("lab/run").writer(max_buffered_bytes=1)
+            signal_keepers(signal.SIGSTOP)
+            tasks = []
+            for _ in range(20):
+                tasks.append(asyncio.create_task(writer.append(bytes(1 << 20))))
+                await asyncio.sleep(0)
+                tasks[-1].cancel()
+            signal_keepers(signal.SIGCONT)
+            return await asyncio.gather(*tasks, return_exceptions=True)
+
+    assert isinstance(asyncio.run(append_events())[-1], storylog.OverloadedError)
