@@ -7,6 +7,7 @@
 #include "core/names.h"
 #include "core/serialization.h"
 #include "merger/catalog/catalog_edits.h"
+#include "metadata/deleted_path.h"
 #include "metadata/retired_stories.h"
 
 namespace storylog {
@@ -263,7 +264,7 @@ class ArchivePlanner {
         !may_lack_predecessor(record))
       return {};
     if (record.state >= StoryState::kDeleting || story.catalog.is_deleted()) {
-      if (is_named) return skip_story(path, "was deleted", options_.skip_expired);
+      if (is_named) return skip_deleted_path(record);
       const bool is_earlier = record.state == StoryState::kDeleted && record.deleted_at <= start_;
       return is_earlier ? Result<void>() : skip_story(path, "was deleted", options_.skip_expired || !options_.start);
     }
@@ -282,6 +283,14 @@ class ArchivePlanner {
       scan_->add_story(story, start, options_.filter, get_complete_through(story));
     }
     return {};
+  }
+
+  Result<void> skip_deleted_path(const StoryRecord& record) {
+    for (const TimeRange& range : list_ranges_after_deletion(record, unknown_ranges_)) {
+      if (auto reported = options_.start ? report_lost_range(record.story.path, range) : Result<void>(); !reported)
+        return reported;
+    }
+    return skip_story(record.story.path, "was deleted", options_.skip_expired);
   }
 
   Result<void> report_lost_range(const std::string& path, const TimeRange& range) {

@@ -37,7 +37,8 @@ Result<Record> decode_or_default(const std::optional<KeyValue>& entry) {
   return entry ? decode_record<Record>(entry->key, entry->value) : Record();
 }
 
-// The three entries are of one revision, as apply_retention requires.
+// The three entries are of one revision, as apply_retention requires. Returns kUnavailable if only a coordinator can
+// answer.
 Result<GetStoryStateReply> make_state_reply(const GetStoryStateRequest& request,
                                             const std::optional<KeyValue>& time_entry,
                                             const std::optional<KeyValue>& story_entry,
@@ -53,7 +54,11 @@ Result<GetStoryStateReply> make_state_reply(const GetStoryStateRequest& request,
   if (record->state >= StoryState::kDeleting) return GetStoryStateReply{.is_deleted = true};
   const Result<RunningTime> running_time = decode_or_default<RunningTime>(time_entry);
   if (!running_time) return running_time.error();
-  return GetStoryStateReply{.expired_through = apply_retention(*record, *running_time), .retention = record->retention};
+  const Timestamp expired_through = apply_retention(*record, *running_time);
+  // A recovery could lose the new retention, until a later running time shows that the mirrors have it.
+  if (expired_through > record->expired_through && running_time->end <= record->retention_changed_at)
+    return make_error(ErrorCode::kUnavailable, "the retention of story {:?} may not be mirrored yet", request.path);
+  return GetStoryStateReply{.expired_through = expired_through, .retention = record->retention};
 }
 
 }  // namespace
@@ -107,7 +112,7 @@ void StoryStateService::start_store_read() {
         finish_lookup(*lookup, reply);
       } else if (reply.error().code == ErrorCode::kNotFound) {
         check_retirement(lookup);
-      } else {
+      } else if (!entries || reply.error().code != ErrorCode::kUnavailable) {
         handle_store_failure(lookup);
       }
     }

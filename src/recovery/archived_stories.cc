@@ -1,6 +1,7 @@
 #include "recovery/archived_stories.h"
 
 #include "core/names.h"
+#include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_rebuild.h"
 #include "merger/files/archive_objects.h"
 #include "metadata/keys.h"
@@ -10,7 +11,7 @@
 #include "recovery/metadata_image.h"
 #include "recovery/pack_search.h"
 #include "recovery/parallel_calls.h"
-#include "recovery/proven_expiry.h"
+#include "recovery/reused_ids.h"
 
 namespace storylog {
 namespace {
@@ -98,6 +99,30 @@ ArchivedStory make_archived_story(StoryRecord record, CatalogRecord catalog, con
   return {std::move(record), std::move(catalog), archived_through, std::move(published_losses)};
 }
 
+Result<void> resolve_reused_ids(ObjectStore& store, MetadataImage& image, StoredFiles& files, StoryRecord& record,
+                                bool lacks_id_floors) {
+  if (!lacks_id_floors) return remove_abandoned_segments(store, image, files, record);
+  const Result<Timestamp> expiry = find_proven_expiry(store, files, record, image.get_known_through());
+  if (!expiry) return expiry.error();
+  record.expired_through = *expiry;
+  return {};
+}
+
+// A running cluster reads the objects that its catalog names, although a restore could replace a missing one.
+void remove_alternatives(MetadataImage& image, StoredFiles& files) {
+  for (auto& [story, segments] : files.segments) {
+    const CatalogRecord catalog = *image.get_catalog_version(story).record;
+    std::erase_if(segments, [&](const Extent& segment) {
+      for (const Extent& published :
+           find_extents_from(catalog.extents, std::max(segment.start, catalog.expired_through))) {
+        if (published.start >= segment.end) break;
+        if (published.file && published.is_archived() && published.file != segment.file) return true;
+      }
+      return false;
+    });
+  }
+}
+
 std::vector<StoryId> list_retired_stories(MetadataImage& image) {
   std::vector<StoryId> stories;
   for (const RetiredIds& table : image.list_records<RetiredIds>(kRetiredIdPrefix))
@@ -160,19 +185,19 @@ Result<ArchiveContent> load_archive_content(ObjectStore& store, ContentRequest r
   content.unknown_ranges = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value_or(UnknownTimeRecord{}).ranges;
   image.remove_abandoned_ranges(files);
   if (is_history_unverified && !current_values) image.remove_unvouched_segments(files);
+  if (current_values) remove_alternatives(image, files);
   add_newer_stories(image, files);
   const Result<std::map<StoryId, Timestamp>> deletions =
       read_archived_deletions(store, files, image.get_known_through());
   if (!deletions) return deletions.error();
   for (StoryRecord& record : image.list_records<StoryRecord>(kStoryPrefix)) {
     apply_deletion(record, *deletions);
-    const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     record.expired_through = image.compute_expired_through(record);
-    if (is_replayed(replayed_paths, record.story.path)) {
-      const Result<Timestamp> expiry = find_proven_expiry(store, files, record, image.get_known_through());
-      if (!expiry) return expiry.error();
-      record.expired_through = *expiry;
-    }
+    const Result<void> resolved = is_replayed(replayed_paths, record.story.path)
+                                      ? resolve_reused_ids(store, image, files, record, is_history_unverified)
+                                      : Result<void>();
+    if (!resolved) return resolved.error();
+    const CatalogVersion catalog = image.get_catalog_version(record.story.id);
     ArchivedStory& story = content.stories.emplace_back(make_archived_story(std::move(record), *catalog.record, files));
     story.unreadable_packs = std::move((*unreadable_packs)[story.record.story.id]);
     if (!files.omits_shared_objects || !is_requested(replayed_paths, story.record.story.path)) continue;

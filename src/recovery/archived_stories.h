@@ -43,8 +43,8 @@ struct ArchiveContent {
 };
 
 struct ContentRequest {
-  // If there are any, only these stories and their registries get current catalogs, and find_proven_expiry is applied
-  // to them. A registry's path stands for its whole chronicle.
+  // If there are any, only these stories and their registries get current catalogs, and their reused ids
+  // are resolved. A registry's path stands for its whole chronicle.
   std::set<std::string> replayed_paths;
   std::optional<MetadataValues> current_values;  // A listing of etcd from before the call. It replaces the mirror.
   bool accepts_unverified_history = true;        // See has_unverified_history.

@@ -10,7 +10,8 @@
 #include "metadata/placement.h"
 #include "metadata/unknown_time.h"
 #include "recovery/archived_metadata.h"
-#include "recovery/proven_expiry.h"
+#include "recovery/pack_search.h"
+#include "recovery/reused_ids.h"
 #include "replication/failover/epoch_file.h"
 #include "replication/failover/membership.h"
 #include "schema/coordinator_messages.h"
@@ -65,10 +66,8 @@ class MetadataRebuild {
     for (auto& [key, report] : input_.reports) add_reported_files(report);
     add_newer_stories();
     apply_deletions();
-    for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) rebuild_catalog(story, logs);
+    if (auto rebuilt = rebuild_stories(logs, may_be_outdated ? archive : nullptr); !rebuilt) return rebuilt.error();
     if (may_be_outdated) {
-      if (auto applied = archive != nullptr ? apply_proven_expiries(*archive) : Result<void>(); !applied)
-        return applied.error();
       stop_retentions();  // May remove the retentions, which apply_proven_expiries needs.
       adjustments_.kept_token_count = count_valid_tokens();
       cluster.adjustments = adjustments_;
@@ -359,10 +358,29 @@ class MetadataRebuild {
       image_.put_record(make_story_key(story.path), record);
       image_.put_record(make_story_path_key(story.id), StoryPathRecord{story.path});
     }
+    // Only this key proves to the collectors that a story was deleted if a later one has its path.
+    for (const auto& [id, story] : input_.files.stories) {
+      if (story.created_at < image_.get_known_through() || image_.is_retired(id)) continue;
+      const std::optional<StoryRecord> successor = image_.find_record<StoryRecord>(make_story_key(story.path));
+      if (successor && successor->story.created_at > story.created_at)
+        image_.put_record(make_story_path_key(id), StoryPathRecord{story.path});
+    }
   }
 
-  void rebuild_catalog(StoryRecord story, LogState logs) {
-    if (story.state == StoryState::kDeleted) return;
+  // `newer_archive` is null unless the archive's objects may reflect changes that the mirror lacks.
+  Result<void> rebuild_stories(LogState logs, ObjectStore* newer_archive) {
+    for (const StoryRecord& story : image_.list_records<StoryRecord>(kStoryPrefix)) {
+      if (auto rebuilt = rebuild_catalog(story, logs, newer_archive); !rebuilt) return rebuilt;
+    }
+    return newer_archive != nullptr && is_history_unverified_ ? apply_proven_expiries(*newer_archive) : Result<void>();
+  }
+
+  Result<void> rebuild_catalog(StoryRecord story, LogState logs, ObjectStore* newer_archive) {
+    if (story.state == StoryState::kDeleted) return {};
+    if (newer_archive != nullptr && !is_history_unverified_) {
+      if (auto removed = remove_abandoned_segments(*newer_archive, image_, input_.files, story); !removed)
+        return removed;
+    }
     const auto is_lost = [this](const ShardDescriptor& shard) { return lost_partitions_.contains(shard.partition); };
     const auto are_all_lost = [&](const std::vector<ShardDescriptor>& shards) {
       return std::ranges::all_of(shards, is_lost);
@@ -376,6 +394,10 @@ class MetadataRebuild {
     const CatalogVersion previous = image_.get_catalog_version(story.story.id);
     CatalogRecord record = rebuild_catalog_record(story.story.id, apply_trim_points(story.story.id, *previous.record),
                                                   input_.files, logs, retention_cutoff);
+    if (newer_archive != nullptr) {
+      if (auto expired = expire_deleted_packs(*newer_archive, story.story.id, retention_cutoff, record); !expired)
+        return expired;
+    }
     for (const Extent& extent : record.extents) {
       if (!extent.is_pack() && needs_confirmation(extent, *previous.record, logs))
         unconfirmed_files_.emplace(extent.file, extent);
@@ -388,9 +410,11 @@ class MetadataRebuild {
       story.expired_through = expired_through;
       image_.put_record(make_story_key(story.story.path), story);
     }
-    if (record.extents != previous.record->extents || record.merged_through != previous.record->merged_through) {
+    if (record.extents != previous.record->extents || record.merged_through != previous.record->merged_through ||
+        record.expired_through != previous.record->expired_through) {
       image_.put_catalog_record(story.story.id, previous, std::move(record));
     }
+    return {};
   }
 
   RecoveryInput input_;

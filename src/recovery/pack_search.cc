@@ -52,7 +52,43 @@ Result<std::optional<CatalogRecord>> expand_packed_manifests(ObjectStore& store,
   return has_expanded ? std::optional(std::move(record)) : std::nullopt;
 }
 
+// Returns the end of the last missing pack among `extents`, at any level, that ends within (range.start, range.end], or
+// else range.start.
+Result<Timestamp> find_deleted_end(ObjectStore& store, StoryId story, PackCursor& cursor,
+                                   std::span<const Extent> extents, TimeRange range) {
+  for (const Extent& extent : extents) {
+    if (!extent.is_pack() || extent.end <= range.start || extent.start >= range.end) continue;
+    bool is_missing = false;
+    if (extent.level > 0) {
+      const Result<Manifest> manifest = read_archived_manifest(store, story, extent);
+      if (!manifest && manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
+      is_missing = !manifest;
+      Result<Timestamp> end = manifest ? find_deleted_end(store, story, cursor, manifest->extents, range) : range.start;
+      if (!end) return end;
+      range.start = *end;
+    } else if (extent.end <= range.end) {
+      const Result<std::vector<ObjectInfo>> objects = cursor.find_objects(extent);
+      if (!objects) return objects.error();
+      is_missing = std::ranges::count(*objects, make_pack_key(extent), &ObjectInfo::key) == 0;
+    }
+    if (is_missing && extent.end <= range.end) range.start = extent.end;
+  }
+  return range.start;
+}
+
 }  // namespace
+
+Result<void> expire_deleted_packs(ObjectStore& store, StoryId story, Timestamp retention_cutoff,
+                                  CatalogRecord& record) {
+  if (retention_cutoff <= record.expired_through) return {};
+  PackCursor cursor(store, story);
+  const Result<Timestamp> end =
+      find_deleted_end(store, story, cursor, record.extents, {record.expired_through, retention_cutoff});
+  if (!end) return end.error();
+  record.expired_through = *end;
+  std::erase_if(record.extents, [&](const Extent& extent) { return extent.end <= *end; });
+  return {};
+}
 
 Result<std::vector<StoryId>> list_pack_stories(ObjectStore& store) {
   const Result<std::vector<std::string>> names = store.list_subdirectories(kPackPrefix);

@@ -28,6 +28,10 @@ Result<PackListing> list_recent_packs(ObjectStore& store, StoryId story, const C
 // Also reads the tables of the unexplained packs, and the shared manifests that they overlap.
 Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const CatalogRecord& record);
 
+// A backup's packs are listed after its mirror, so it may lack expired ones that the mirror still names. Moves the
+// record's expiry above each missing pack that ends at or before `retention_cutoff`.
+Result<void> expire_deleted_packs(ObjectStore& store, StoryId story, Timestamp retention_cutoff, CatalogRecord& record);
+
 // Reads a manifest of any release, or else the copy in its summary. Returns kDataLoss if both are missing or damaged.
 Result<Manifest> read_archived_manifest(ObjectStore& store, StoryId story, const Extent& extent);
 

@@ -298,3 +298,24 @@ def test_lagging_follow_keeps_its_default_start(cluster, client, tmp_path):
         restore_archive(cluster, backup)
         client.story("c/old").append("restored")
         read_through_payload(stream, b"restored")
+
+
+def test_lost_story_with_the_path_of_a_deleted_one_is_neither_expired_nor_awaited(cluster, client, tmp_path):
+    admin, story = client.admin(), client.story("c/new")
+    deleted_time = story.append("deleted").timestamp
+    admin.delete_story("c/new")
+    backup = create_backup(cluster, client, tmp_path / "backup")
+    admin.create_story("c/new")
+    start = story.append("lost").timestamp
+    restore_archive(cluster, backup)
+
+    with pytest.raises(storylog.NotFoundError):
+        story.append("refused", timeout=60)
+    with storylog.connect(cluster.endpoint, timeout=60) as new_client:
+        story = new_client.story("c/new")
+        with pytest.raises(storylog.DataLossError):
+            story.replay(start)
+        with pytest.raises(storylog.DataLossError):
+            next(story.follow(start))
+        with pytest.raises(storylog.ExpiredError):
+            story.replay(deleted_time, deleted_time + 1)

@@ -178,6 +178,11 @@ void ShardSender::stop_sending() {
   if (std::exchange(state_, State::kEnding) != State::kEnding) shard_end_ = {.successors = {shard_}};
 }
 
+void ShardSender::abandon_shard() {
+  state_ = State::kEnding;
+  shard_end_ = {};
+}
+
 const ShardEnd* ShardSender::find_shard_end() const {
   return state_ == State::kEnding && get_counts().in_flight_count == 0 ? &shard_end_ : nullptr;
 }

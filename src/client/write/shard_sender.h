@@ -55,6 +55,8 @@ class ShardSender {
 
   // Stops sending, as if the shard had ended and were its own successor.
   void stop_sending();
+  // Stops sending, as if the shard had been deleted with its story.
+  void abandon_shard();
   // Returns null until the shard has ended and no reply is awaited.
   const ShardEnd* find_shard_end() const;
 

@@ -277,6 +277,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   void adopt_layout(const StoryLayout& layout) {
     if (fence_ && story_id_ != layout.story.id) fence_->discard_bound();
     story_id_ = layout.story.id;
+    layout_restore_count_ = session_.get_restore_count();
     id_lookback_ = compute_id_lookback(layout, session_.estimate_cluster_time());
     shard_map_.emplace(layout.shards);
     layout_check_time_ = kNever;
@@ -296,6 +297,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   void fail_deleted_story_events(const Error& cause) {
     const bool is_missing = cause.code == ErrorCode::kNotFound || cause.code == ErrorCode::kExpired;
+    // The shards of a story that a restore has lost never report their end.
+    if (is_missing && layout_restore_count_ != session_.get_restore_count()) {
+      for (auto& [shard, sender] : senders_) sender.abandon_shard();
+    }
     std::erase_if(senders_, [&](const auto& entry) {
       if (!is_awaiting_new_story(entry.first, entry.second)) return false;
       queue_.expire_batches(entry.first, kNever, is_missing ? make_deletion_error() : cause);
@@ -386,6 +391,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   Duration tick_{};  // Of the last acknowledgement.
 
   StoryId story_id_;
+  uint64_t layout_restore_count_ = 0;          // The session's when `shard_map_` was set.
   Duration id_lookback_{};                     // For new senders.
   std::optional<client::ShardMap> shard_map_;  // Absent until the story is resolved.
   bool is_resolving_ = false;

@@ -8,6 +8,7 @@
 #include "coordinator/stories/story_record.h"
 #include "core/coverage.h"
 #include "core/names.h"
+#include "metadata/deleted_path.h"
 #include "metadata/id_holders.h"
 #include "metadata/keys.h"
 #include "metadata/partition_route.h"
@@ -176,7 +177,11 @@ Result<ResolveStoryReply> LookupService::make_resolve_reply(const ResolveStoryRe
                                                             const StoryRecord& record) {
   if (!is_active(record) || (request.expected_story && request.expected_story != record.story.id)) {
     if (request.creates_if_missing && !request.expected_story) return make_missing_story_error(request.path, &record);
-    return make_error(ErrorCode::kExpired, "story {:?} was deleted", request.path);
+    Error error = make_error(ErrorCode::kExpired, "story {:?} was deleted", request.path);
+    if (request.expected_story) return error;
+    for (const TimeRange& range : list_ranges_after_deletion(record, context_.node.unknown_ranges))
+      error.lost_ranges.push_back({request.path, range.start, range.end});
+    return error;
   }
   ResolveStoryReply reply{.layout = make_story_layout(context_, record),
                           .cluster_time = context_.node.clock.get_time()};

@@ -233,18 +233,21 @@ void StoryDriver::change_retention(const std::string& path, const StoryChange& c
     return callback(make_error(ErrorCode::kUnavailable, "the change of the retention of story {:?} failed {} times",
                                path, attempt_count));
   }
-  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& applied) {
-    if (!applied) return callback(applied.error());
+  const auto on_read = [=, this](const Result<StoredRecord<RunningTime>>& stored_time) {
+    if (!stored_time) return callback(stored_time.error());
     // A second write would repeat a condition that may have failed, so it starts with another read instead.
     const auto write_count = std::make_shared<int>();
     const auto mutation = [=](std::optional<StoryRecord>& record, Transaction& transaction) {
       if (!record) return false;
       StoryRecord changed = *record;
       if (!change(changed) || ++*write_count > 1) return false;
-      const RunningTime running_time = applied->record.value_or(RunningTime());
+      const RunningTime running_time = stored_time->record.value_or(RunningTime());
       changed.cutoff_at_retention_change = changed.expired_through = apply_retention(*record, running_time);
       changed.retention_changed_at = running_time.end;
-      transaction.conditions.push_back({kAppliedRunningTimeKey, applied->revision});
+      transaction.conditions.push_back({kRunningTimeKey, stored_time->revision});
+      // Any later applied value is then written after the change, and so proves that the mirrors have the change.
+      if (stored_time->record)
+        transaction.writes.push_back({kAppliedRunningTimeKey, serialize_versioned(running_time)});
       record = std::move(changed);
       return true;
     };
@@ -256,7 +259,7 @@ void StoryDriver::change_retention(const std::string& path, const StoryChange& c
     update_and_wait(path, mutation,
                     {.wait = Wait::kUntilCreated, .callback = on_updated, .applies_pending_retention = false});
   };
-  read_record<RunningTime>(context_.node.metadata, kAppliedRunningTimeKey, scope_.bind(on_read));
+  read_record<RunningTime>(context_.node.metadata, kRunningTimeKey, scope_.bind(on_read));
 }
 
 void StoryDriver::read_story(const std::string& path, Wait wait, Callback<StoryRecord> callback) {

@@ -74,6 +74,8 @@ void ArchiveCollector::schedule_pass() {
 
 void ArchiveCollector::collect_tree() {
   constexpr uint64_t kPassesPerFullSearch = 64;
+  constexpr uint64_t kPassesPerTemporarySearch = 16;
+  if (tree_pass_count_ % kPassesPerTemporarySearch == 0) temporary_objects_.collect_objects("");
   const auto list_tree = [is_due = tree_pass_count_++ % kPassesPerFullSearch == 0](ObjectStore& store) {
     return is_due ? add_missing_objects(store, list_archive_tree(store, true)) : list_archive_tree(store, false);
   };
@@ -90,6 +92,7 @@ void ArchiveCollector::collect_tree() {
 
 void ArchiveCollector::collect_directory(size_t directory_index, const Task& on_done) {
   if (!tiers_.directory.is_assigned_to_self(directory_index)) return on_done();
+  temporary_objects_.collect_objects(fmt::format("{:02x}/", directory_index));
   tiers_.archive.run_maintenance_job<Objects>(
       [directory_index](ObjectStore& store) { return list_archive_directory(store, directory_index); },
       [this, on_done](const Result<Objects>& objects) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "merger/catalog/obsolete_entries.h"
+#include "merger/maintenance/temporary_object_collector.h"
 #include "merger/packs/pack_requester.h"
 
 namespace storylog {
@@ -42,6 +43,7 @@ class ArchiveCollector {
 
   Tiers& tiers_;
   PackRequester& requester_;
+  TemporaryObjectCollector temporary_objects_{tiers_};
   std::optional<size_t> estimated_file_count_;  // Of the whole archive.
   uint64_t tree_pass_count_ = 0;
   std::set<std::string> obsolete_keys_;  // Of the objects whose deletion waits for the mirror.

@@ -1,6 +1,7 @@
 #include "recovery/backup/backup_creation.h"
 
 #include "core/logging.h"
+#include "merger/files/archive_keys.h"
 #include "metadata/keys.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/backup/backup_verification.h"
@@ -55,6 +56,28 @@ std::set<SegmentFileId> list_lost_files(const std::vector<ArchiveLoss>& losses) 
   for (const ArchiveLoss& loss : losses) files.insert(parse_object_file(loss.object_key.value_or("")));
   files.erase(SegmentFileId());
   return files;
+}
+
+std::set<StoryId> list_story_ids(const MetadataValues& values) {
+  std::set<StoryId> ids;
+  for (auto entry = values.lower_bound(std::string(kStoryPathPrefix));
+       entry != values.end() && entry->first.starts_with(kStoryPathPrefix); ++entry)
+    ids.insert(parse_story_id_suffix(entry->first));
+  return ids;
+}
+
+// An accepted loss frees ids. The copied packs may then have one twice: in a given-up pack, and in a later one.
+Result<void> check_abandonments(const MetadataValues& copied, const MetadataValues& current) {
+  for (const StoryId story : list_story_ids(current)) {
+    const Result<CatalogVersion> later = read_catalog_version(current, story);
+    if (!later) return later.error();
+    if (later->record->abandonment_count == 0) continue;
+    const Result<CatalogVersion> earlier = read_catalog_version(copied, story);
+    if (!earlier) return earlier.error();
+    if (earlier->record->abandonment_count != later->record->abandonment_count)
+      return make_error(ErrorCode::kUnavailable, "a loss of story {} was accepted during the backup", story);
+  }
+  return {};
 }
 
 // One attempt to make a backup. `result` has the losses of the previous pass, and the copy counts of all.
@@ -174,7 +197,9 @@ class BackupPass {
   Result<void> copy_objects(const std::vector<ObjectInfo>& listed_objects) {
     std::vector<ObjectInfo> new_objects;
     for (const ObjectInfo& listed : listed_objects) {
-      if (listed.key.ends_with(kTemporaryKeySuffix) || result_.backup.objects.contains(listed.key)) continue;
+      if (!is_archive_key(listed.key) || listed.key.ends_with(kTemporaryKeySuffix) ||
+          result_.backup.objects.contains(listed.key))
+        continue;
       const BackupObject* stored = needs_new_copy(listed.key) ? nullptr : find_stored_object(listed);
       stored != nullptr ? add_object(*stored) : new_objects.push_back(listed);
     }
@@ -212,10 +237,8 @@ class BackupPass {
     const Result<BackupObjects> previous_objects = load_previous_objects();
     if (!previous_objects) return previous_objects.error();
     // The location may have packs of a story whose directory the archive has lost.
-    std::set<StoryId> ids(listed_stories->begin(), listed_stories->end());
-    for (auto entry = values.lower_bound(std::string(kStoryPathPrefix));
-         entry != values.end() && entry->first.starts_with(kStoryPathPrefix); ++entry)
-      ids.insert(parse_story_id_suffix(entry->first));
+    std::set<StoryId> ids = list_story_ids(values);
+    ids.insert(listed_stories->begin(), listed_stories->end());
     const std::vector stories(ids.begin(), ids.end());
     const PackBackupContext context{archive_, location_, *copier_, *previous_objects, [this](SegmentFileId file) {
                                       return (request_.copies_all && !result_.has_finished_pass) ||
@@ -265,10 +288,12 @@ class BackupPass {
   Result<void> check_history(MirrorObject copied) {
     BackupManifest& manifest = result_.backup.manifest;
     manifest.has_unverified_history = has_unverified_history(copied);
-    manifest.metadata_time = MetadataImage(std::move(copied.values)).get_known_through();
+    MetadataImage image(std::move(copied.values));
+    manifest.metadata_time = image.get_known_through();
     const Result<std::optional<MirrorObject>> current = load_mirror(archive_);
     if (!current) return current.error();
-    if (*current && (*current)->recovery == copied.recovery && (*current)->position >= copied.position) return {};
+    if (*current && (*current)->recovery == copied.recovery && (*current)->position >= copied.position)
+      return check_abandonments(image.get_values(), (*current)->values);
     return Error{ErrorCode::kUnavailable, "the archive was recovered, restored or rolled back during the backup"};
   }
 

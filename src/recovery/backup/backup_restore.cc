@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "core/names.h"
+#include "merger/files/archive_keys.h"
 #include "merger/files/pack_key.h"
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
@@ -19,6 +20,22 @@ enum class DestinationState {
   kArchive,     // Every member has the cluster's marker.
   kRemains,     // Objects or markers of an archive remain, but it is incomplete or another cluster's.
 };
+
+Result<std::vector<ObjectInfo>> omit_foreign_objects(Result<std::vector<ObjectInfo>> listing) {
+  if (listing) std::erase_if(*listing, [](const ObjectInfo& object) { return !is_archive_key(object.key); });
+  return listing;
+}
+
+Result<bool> has_archive_object(ObjectStore& store, const std::string& prefix) {
+  constexpr size_t kPageSize = 1000;
+  for (std::string start_after;;) {
+    const Result<std::vector<ObjectInfo>> page = store.list_range(prefix, start_after, kPageSize);
+    if (!page) return page.error();
+    if (std::ranges::any_of(*page, is_archive_key, &ObjectInfo::key)) return true;
+    if (page->size() < kPageSize) return false;
+    start_after = page->back().key;
+  }
+}
 
 class Restore {
  public:
@@ -63,7 +80,7 @@ class Restore {
 
   Result<DestinationState> inspect_unmarked_destination() const {
     for (const ArchiveMember& member : members_) {
-      const Result<std::vector<ObjectInfo>> objects = list_all_prefixes(*member.store);
+      const Result<std::vector<ObjectInfo>> objects = omit_foreign_objects(list_all_prefixes(*member.store));
       if (!objects) return objects.error();
       if (!objects->empty()) return DestinationState::kRemains;
     }
@@ -75,9 +92,8 @@ class Restore {
   Result<bool> has_any_segment() const {
     for (const ArchiveMember& member : members_) {
       for (const char* prefix : {kPackPrefix, "summaries/", "segments/", "rewritten/"}) {
-        const Result<std::vector<ObjectInfo>> objects = member.store->list_range(prefix, "", 1);
-        if (!objects) return objects.error();
-        if (!objects->empty()) return true;
+        if (Result<bool> has_object = has_archive_object(*member.store, prefix); !has_object || *has_object)
+          return has_object;
       }
     }
     return false;
@@ -161,7 +177,7 @@ class Restore {
         if (!std::ranges::binary_search(result_.damaged_keys, key))
           return make_error(ErrorCode::kUnavailable, "the stored object {} was deleted during the restore", key);
       }
-      Result<std::vector<ObjectInfo>> listing = part.list_objects(archive);
+      Result<std::vector<ObjectInfo>> listing = omit_foreign_objects(part.list_objects(archive));
       const auto is_needed = [&](const ObjectInfo& object) {
         return part.find_object(object.key) != nullptr || missing_files_.contains(parse_object_file(object.key));
       };
@@ -171,7 +187,7 @@ class Restore {
     Result<void> deleted =
         was_empty ? Result<void>() : visit_backup_parts(location_, backup_.objects, delete_other_objects);
     // A backup has no id files, and those of the replaced history have ids that the restored one lacks.
-    if (deleted) deleted = delete_objects(archive.list_tree("ids/"));
+    if (deleted) deleted = delete_objects(omit_foreign_objects(archive.list_tree("ids/")));
     if (!deleted) return deleted.error();
     return result_;
   }
@@ -183,8 +199,10 @@ class Restore {
 
   // Sets `present_sizes_` for each part.
   Result<void> visit_parts(ObjectStore& archive, const std::function<Result<void>(const BackupPart&)>& visit) {
-    return visit_backup_parts(location_, backup_.objects, [&](const BackupPart& part) -> Result<void> {
-      const Result<std::vector<ObjectInfo>> listing = part.list_objects(archive);
+    return visit_backup_parts(location_, backup_.objects, [&](BackupPart part) -> Result<void> {
+      // Release 0.5.0 has copied other tools' objects too.
+      std::erase_if(part.objects, [](const BackupObject& object) { return !is_archive_key(object.key); });
+      const Result<std::vector<ObjectInfo>> listing = omit_foreign_objects(part.list_objects(archive));
       if (!listing) return listing.error();
       present_sizes_.clear();
       for (const ObjectInfo& object : *listing) present_sizes_[object.key] = object.size_bytes;

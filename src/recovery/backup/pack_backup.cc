@@ -1,5 +1,6 @@
 #include "recovery/backup/pack_backup.h"
 
+#include "merger/files/prefix_rollup.h"
 #include "recovery/backup/backup_subtrees.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/subtree_check.h"
@@ -33,8 +34,9 @@ class StoryCopier {
         archive_cursor_(context.archive, story),
         checker_(context.location, story) {}
 
-  // Returns whether `objects` now have every pack of `extents` intact, at any level.
-  Result<bool> copy_extents(std::vector<Extent> extents, BackupObjects& objects) {
+  // Returns whether `objects` now have every pack of `extents` intact, at any level. `previous` has the last backup's
+  // objects of the same level.
+  Result<bool> copy_extents(std::vector<Extent> extents, const BackupObjects& previous, BackupObjects& objects) {
     std::erase_if(extents,
                   [this](const Extent& extent) { return !extent.is_pack() || extent.end <= expired_through_; });
     bool is_complete = true;
@@ -44,7 +46,7 @@ class StoryCopier {
         if (auto added = add_sources(extent, sources); !added) return added.error();
         continue;
       }
-      const Result<bool> is_tree_complete = copy_tree(extent, objects);
+      const Result<bool> is_tree_complete = copy_tree(extent, previous, objects);
       if (!is_tree_complete) return is_tree_complete;
       is_complete &= *is_tree_complete;
     }
@@ -63,8 +65,16 @@ class StoryCopier {
   }
 
  private:
-  Result<bool> copy_tree(const Extent& extent, BackupObjects& objects) {
-    if (Result<bool> is_reused = reuse_tree(extent, objects); !is_reused || *is_reused) return is_reused;
+  // Returns whether `key` is a derived object of `pack` that covers an expired range. Readers do not need it.
+  bool may_have_expired_events(const Extent& pack, std::string_view key) const {
+    if (key.ends_with(kPrefixRollupSuffix)) return expired_through_ != Timestamp();
+    return (key.ends_with(kRollupSuffix) || key.ends_with(kStatisticsSuffix)) && pack.start < expired_through_;
+  }
+
+  Result<bool> copy_tree(const Extent& extent, const BackupObjects& previous, BackupObjects& objects) {
+    if (Result<bool> is_reused = reuse_tree(extent, previous, objects); !is_reused || *is_reused) return is_reused;
+    const Result<BackupObjects> previous_children = load_previous_children(extent, previous);
+    if (!previous_children) return previous_children.error();
     // The children come first, because the cursors' keys ascend that way.
     Result<Manifest> manifest = read_archived_manifest(context_.archive, story_, extent);
     if (!manifest && manifest.error().code == ErrorCode::kDataLoss) {
@@ -75,7 +85,8 @@ class StoryCopier {
     if (!manifest && manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
     Result<std::vector<Extent>> extents = manifest ? std::move(manifest->extents) : list_orphaned_packs(extent);
     BackupObjects children;
-    const Result<bool> are_children_complete = extents ? copy_extents(std::move(*extents), children) : extents.error();
+    const Result<bool> are_children_complete =
+        extents ? copy_extents(std::move(*extents), *previous_children, children) : extents.error();
     if (!are_children_complete) return are_children_complete;
     if (auto copied = manifest ? copy_pack(extent, objects) : Result<void>(); !copied) return copied.error();
 
@@ -97,13 +108,23 @@ class StoryCopier {
     return subtree.is_complete;
   }
 
+  // An expiry within a manifest changes only the subtrees that it reaches.
+  Result<BackupObjects> load_previous_children(const Extent& extent, const BackupObjects& previous) const {
+    BackupObjects children;
+    const auto index = previous.find(make_pack_key(extent, kSubtreeSuffix));
+    if (index == previous.end() || extent.level == 1) return children;
+    const Result<SubtreeObjects> subtree = read_subtree(context_.location, index->second);
+    if (!subtree) return subtree.error();
+    for (const BackupObject& child : subtree->objects) children.emplace(child.key, child);
+    return children;
+  }
+
   // The manifest's file id is random, so it has the same subtree in every history of the cluster. Only its expiry may
   // differ.
-  Result<bool> reuse_tree(const Extent& extent, BackupObjects& objects) {
-    const BackupObjects& previous = context_.previous_objects;
+  Result<bool> reuse_tree(const Extent& extent, const BackupObjects& previous, BackupObjects& objects) {
     const auto index = previous.find(make_pack_key(extent, kSubtreeSuffix));
     if (index == previous.end() || !index->second.subtree || !index->second.subtree->is_complete ||
-        index->second.subtree->expired_through > std::max(expired_through_, extent.start))
+        index->second.subtree->expired_through != std::max(expired_through_, extent.start))
       return false;
     const std::string stem = make_pack_key(extent, ".");
     const auto first = previous.lower_bound(stem);
@@ -111,7 +132,9 @@ class StoryCopier {
     for (; last != previous.end() && last->first.starts_with(stem); ++last) {
       if (Result<bool> is_stored = checker_.is_stored(last->second); !is_stored || !*is_stored) return is_stored;
     }
-    objects.insert(first, last);
+    for (auto entry = first; entry != last; ++entry) {
+      if (!may_have_expired_events(extent, entry->first)) objects.insert(*entry);
+    }
     return true;
   }
 
@@ -143,12 +166,14 @@ class StoryCopier {
         checker_.list_stored_range(pack.name.end - Duration(1), pack.name.end);
     if (!stored) return stored.error();
     for (const ObjectInfo& object : pack.objects) {
-      if (!object.key.ends_with(kTemporaryKeySuffix)) sources[object.key] = {pack.name.file, object};
+      if (!object.key.ends_with(kTemporaryKeySuffix) && !may_have_expired_events(pack.name, object.key))
+        sources[object.key] = {pack.name.file, object};
     }
     const std::string stem = make_pack_key(pack.name, ".");
     for (const ObjectInfo& object : *stored) {
       const std::optional<BackupObject> copy = context_.copier.parse_reusable_key(object);
-      if (copy && copy->key.starts_with(stem) && !copy->key.ends_with(kSubtreeSuffix))
+      if (copy && copy->key.starts_with(stem) && !copy->key.ends_with(kSubtreeSuffix) &&
+          !may_have_expired_events(pack.name, copy->key))
         sources[copy->key].stored_copies.push_back(*copy);
     }
     return {};
@@ -202,7 +227,8 @@ class StoryCopier {
 Result<BackupObjects> copy_story_packs(const PackBackupContext& context, StoryId story, const CatalogRecord& record) {
   BackupObjects objects;
   StoryCopier copier(context, story, record.expired_through);
-  if (auto copied = copier.copy_extents(record.extents, objects); !copied) return copied.error();
+  if (auto copied = copier.copy_extents(record.extents, context.previous_objects, objects); !copied)
+    return copied.error();
   // This listing comes last, so it has the replacement of every temporary pack that was already gone.
   const Result<PackListing> listing = list_recent_packs(context.archive, story, record);
   if (!listing) return listing.error();

@@ -38,8 +38,9 @@ class BackupContentTest : public testing::Test {
   }
 
   Extent store_segment(const StoryDescriptor& story, int start_seconds, int end_seconds, bool is_lost = false,
-                       std::string_view payload = {}) {
-    std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = "id"}};
+                       std::string_view payload = {}, std::optional<int> id_number = {}) {
+    const std::string operation_id = std::to_string(id_number.value_or(start_seconds));
+    std::vector<EventView> events = {{.timestamp = make_time(start_seconds), .operation_id = operation_id}};
     events[0].payload = payload;
     SegmentFileDraft draft{.table = {.stories = {story}}};
     draft.add_segment(

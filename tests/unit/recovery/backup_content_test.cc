@@ -446,5 +446,24 @@ TEST_F(BackupContentTest, RestoreSelectsTheVerifiedOneOfTwoUnpublishedCopies) {
   expect_story(story_, {intact});
 }
 
+TEST_F(BackupContentTest, IdThatWasStoredAgainAfterAnAcceptedLossExpiresNothingAndIsNotRepeated) {
+  image_.put_record(kClusterKey, ClusterRecord{.id = {1}});
+  StoryRecord record = image_.find_record<StoryRecord>(make_story_key(story_.path)).value();
+  record.retention = 95s;
+  image_.put_record(make_story_key(story_.path), record);
+  const std::vector extents = {store_segment(story_, 0, 10), store_segment(story_, 10, 120),
+                               store_segment(story_, 120, 130, false, {}, /*id_number=*/10)};
+  const std::vector expected = {extents[0], make_lost_extent(make_time(10), make_time(120)), extents[2]};
+  for (const int published_count : {1, 2}) {
+    publish_extents(story_, {extents.begin(), extents.begin() + published_count});
+    MetadataImage restored = restore_backup();
+    EXPECT_LT(restored.find_record<StoryRecord>(make_story_key(story_.path))->expired_through, make_time(10));
+    EXPECT_EQ(restored.get_catalog_version(story_.id).record->extents, expected);
+    const ArchivedStory replayed = load_archive_content(store_, {{story_.path}})->stories.at(1);
+    EXPECT_LT(replayed.record.expired_through, make_time(10));
+    EXPECT_EQ(replayed.catalog.extents, expected);
+  }
+}
+
 }  // namespace
 }  // namespace storylog

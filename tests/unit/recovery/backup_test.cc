@@ -590,10 +590,30 @@ TEST_F(BackupRestoreTest, ReplacementRepairsAndDeletesObjectsOfTheSameClusterOnl
 
 TEST_F(BackupRestoreTest, ArchiveOfANewDeploymentIsReplacedOnRequest) {
   write_destination_file(LocationOwner::make_archive({2}).make_marker_key(0, 1), "marker");
-  write_destination_file("metadata/snapshot", "content");
+  write_destination_file("metadata/00000000-0000000000000063-0000000000000000-0000000000000001", "content");
   EXPECT_THAT(try_restore(older_), FailsWith(ErrorCode::kInvalidArgument, "not empty"));
   EXPECT_TRUE(try_restore(older_, {.replaces_archive = true})->is_finished);
   EXPECT_EQ(read_destination(), older_objects_);
+}
+
+TEST_F(BackupRestoreTest, OtherToolsObjectsAreNeitherCopiedNorDeleted) {
+  const std::vector<std::string> keys = {"ids/users.csv",       "metadata/v1.json", "segments/shard-0.bin",
+                                         "summaries/00/a.txt",  "packs/model.tar",  "markers/a",
+                                         "empty-tails/a.b.tmp", "rewritten/a"};
+  for (const std::string& key : keys) {
+    write_destination_file(key, "content");
+    store_.get_objects()[key] = "another content";
+  }
+  const Backup backup = make_backup().backup;
+  ASSERT_TRUE(try_restore(backup));
+  EXPECT_TRUE(try_restore(backup));
+  ASSERT_TRUE(try_restore(older_, {.replaces_archive = true}));
+  for (const std::string& key : keys) {
+    EXPECT_FALSE(backup.objects.contains(key)) << key;
+    std::string content;
+    std::ifstream(destination_.directory + "/" + key) >> content;
+    EXPECT_EQ(content, "content") << key;
+  }
 }
 
 TEST_F(BackupRestoreTest, ObjectsWithoutAMarkerAreNotTakenForAnEmptyArchive) {

@@ -6,6 +6,7 @@
 #include "merger/catalog/catalog_rebuild.h"
 #include "recovery/backup/backup_restore.h"
 #include "runtime/linux/linux_runtime.h"
+#include "storage/id_file/id_objects.h"
 #include "support/temporary_directory.h"
 
 namespace storylog {
@@ -413,7 +414,8 @@ TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
       for (const auto& [key, size_bytes] : *listing) objects[key] = *(*archive)->read_object(key, 0, size_bytes);
     }
     EXPECT_EQ(objects, expected);
-    ASSERT_TRUE((*archive)->put_object("ids/0000000000000002/file", "content"));
+    const IdFile id_file{.slice = {story_.id}, .range = {make_time(0), make_time(10)}};
+    ASSERT_TRUE((*archive)->put_object(make_id_object_key(id_file, 0), "content"));
   }
 }
 
@@ -437,6 +439,68 @@ TEST_F(PackArchiveTest, RestoreDeletesNoPackIfItsBackupIsDeletedMeanwhile) {
   EXPECT_THAT(storylog::restore_backup(location_, backup, destination, runtime, {true, true}),
               FailsWith(ErrorCode::kUnavailable, "deleted during the restore"));
   EXPECT_EQ(count_packs(), expected_count);
+}
+
+TEST_F(PackArchiveTest, VerificationWithEtcdNamesAMissingPackThatARestoreCouldReplace) {
+  extend_history(1);
+  add_temporary_packs();
+  extents_.resize(1);
+  extents_.push_back(store_pack(story_, 10, 30, 2));
+  publish_mirror();
+  delete_pack(extents_.back());
+  EXPECT_THAT(list_losses(), IsEmpty());
+  EXPECT_THAT(list_losses({.list_current_values = [this] { return Result<MetadataValues>(image_.get_values()); }}),
+              ElementsAre(make_archive_key(extents_.back())));
+}
+
+TEST_F(PackArchiveTest, BackupThatOverlapsAnAcceptedLossLacksTheGivenUpPack) {
+  extend_history(2);
+  make_backup();
+  delete_pack(packs_[0]);
+  archive_.before_request = [this, has_run = false](std::string_view /*method*/, const std::string& key) mutable {
+    if (!key.starts_with(kPackPrefix) || std::exchange(has_run, true)) return Result<void>();
+    extents_[0] = make_lost_extent(make_time(0), make_time(10));
+    image_.put_catalog_record(story_.id, image_.get_catalog_version(story_.id),
+                              {.merged_through = make_time(20), .extents = extents_, .abandonment_count = 1});
+    store_snapshot({0, {++revision_}}, end_seconds_);
+    return Result<void>();
+  };
+  EXPECT_FALSE(make_backup().backup.objects.contains(make_archive_key(packs_[0])));
+}
+
+TEST_F(PackArchiveTest, RestoreExpiresTheExpiredPacksThatTheBackupLacks) {
+  extend_history(10);
+  StoryRecord record = image_.find_record<StoryRecord>(make_story_key(story_.path)).value();
+  record.expired_through = make_time(75);
+  image_.put_record(make_story_key(story_.path), record);
+  const auto restore_expiry = [this] {
+    return restore_backup().get_catalog_version(story_.id).record->expired_through;
+  };
+  EXPECT_EQ(restore_expiry(), Timestamp());
+  for (const int index : {1, 5, 7}) {
+    delete_pack(packs_[index]);
+    EXPECT_EQ(restore_expiry(), packs_[std::min(index, 5)].end) << index;
+  }
+}
+
+TEST_F(PackArchiveTest, NewBackupLacksThePacksThatHaveExpiredWithinAManifest) {
+  extend_history(16);
+  const std::string rollup_key = make_pack_key(extents_[0], kRollupSuffix);
+  store_.get_objects()[rollup_key] = "content";
+  EXPECT_TRUE(read_backup(make_backup().backup.name).contains(rollup_key));
+  publish_mirror(20);
+  store_.get_objects().erase(rollup_key);
+  for (const int index : {0, 1}) delete_pack(packs_[index]);
+  EXPECT_EQ(read_backup(make_backup().backup.name), store_.get_objects());
+}
+
+TEST_F(PackArchiveTest, RestoreKnowsANewerStoryThatWasDeletedAndCreatedAgain) {
+  extend_history(1);
+  const StoryDescriptor first{.id = {3}, .path = "c/newer", .created_at = make_time(20)};
+  const StoryDescriptor second{.id = {4}, .path = first.path, .created_at = make_time(40)};
+  store_pack(first, 0, 30);
+  expect_story(second, {store_pack(second, 0, 50)});
+  EXPECT_TRUE(restore_backup().get_values().contains(make_story_path_key(first.id)));
 }
 
 // The mirror predates the migration of four segments, and the objects of their manifests stay for other stories.

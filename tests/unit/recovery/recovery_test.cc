@@ -1,14 +1,17 @@
 // Destroys the etcd of a simulated cluster of production nodes.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "clock/saved_time.h"
 #include "merger/files/archive_objects.h"
+#include "merger/files/file_summary.h"
 #include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
 #include "metadata/mirror/mirror_objects.h"
 #include "metadata/unknown_time.h"
 #include "schema/clock_messages.h"
 #include "schema/protocol/admin_messages.h"
+#include "schema/protocol/story_state_messages.h"
 #include "schema/token_messages.h"
 #include "simulation/harness/metadata_loss.h"
 #include "storage/id_file/id_location.h"
@@ -541,6 +544,58 @@ TEST_F(RecoveryTest, RestoreResumesAboveTheLostClusterAlthoughTheWallClocksWereS
   simulator_.get_machine("recovery-operator").get_clock().step_wall_time(-15s);
   wait_until_recovered();
   EXPECT_GE(get_record<SavedTimeRecord>(kSavedTimeKey).time, reached_time + kSaveInterval);
+}
+
+// See journal/bugs/restore-refills-complete-range.md.
+TEST_F(RecoveryTest, KnownIssueRestoreOfAnOlderBackupResumesAboveTheLostClusterAlthoughTheWallClocksWereSetBack) {
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  const auto backup_objects = simulator_.get_object_store().get_objects();
+  simulator_.run_for(3min);
+  const Timestamp reached_time = get_record<SavedTimeRecord>(kSavedTimeKey).time;
+  destroy_metadata();
+  for (const NodeRole role : {NodeRole::kCoordinator, NodeRole::kKeeper, NodeRole::kMerger}) wipe_hosts(role);
+  simulator_.get_object_store().get_objects() = backup_objects;
+  for (Host& host : cluster_->get_hosts()) host.machine.get_clock().step_wall_time(-2min);
+  simulator_.get_machine("recovery-operator").get_clock().step_wall_time(-2min);
+  wait_until_recovered();
+  simulator_.run_for(10s);
+  const Timestamp resumed_time = get_record<SavedTimeRecord>(kSavedTimeKey).time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(resumed_time, reached_time), "resumed_time");
+}
+
+TEST_F(RecoveryTest, KeeperReportsNoExpiryByARetentionThatTheMirrorsMayLack) {
+  start_cluster({.retention = 24h});
+  append_events();
+  simulator_.run_for(20s);
+  const auto read_expiry = [&] {
+    const Result<GetStoryStateReply> reply = wait_for_result<GetStoryStateReply>([&](auto callback) {
+      session_->get_rpc_client().call(layout_.routes.front().keepers.front().address,
+                                      GetStoryStateRequest{kStoryPath, layout_.story.id}, 10s, callback);
+    });
+    return reply ? std::optional(reply->expired_through) : std::nullopt;
+  };
+  session_->call_coordinator(SetRetentionRequest{kStoryPath, 2s}, 1s, [](const auto& /*reply*/) {});
+  ASSERT_TRUE(
+      simulator_.run_until([&] { return get_record<StoryRecord>(make_story_key(kStoryPath)).retention == 2s; }));
+  stop_host("coordinator-0", 20s);
+  EXPECT_LT(read_expiry(), layout_.story.created_at + 1ns);
+  simulator_.run_for(40s);
+  stop_host("coordinator-0", 1h);
+  EXPECT_GE(read_expiry(), end_);
+}
+
+TEST_F(RecoveryTest, MergersDeleteTheTemporaryObjectsOfInterruptedPuts) {
+  start_cluster();
+  auto& objects = simulator_.get_object_store().get_objects();
+  const std::vector<std::string> keys = {make_archive_key(SegmentFileId{7}) + ".1-1.tmp",
+                                         make_summary_key(SegmentFileId{8}) + ".1-2.tmp"};
+  for (const std::string& key : keys) objects[key] = "content";
+  objects["segments/07/foreign.1.tmp"] = "content";
+  simulator_.run_for(50 * options_.collect_interval);
+  for (const std::string& key : keys) EXPECT_FALSE(objects.contains(key)) << key;
+  EXPECT_TRUE(objects.contains("segments/07/foreign.1.tmp"));
 }
 
 TEST_F(RecoveryTest, RestartResumesFromTheTimeThatPassedWithoutEtcdAlthoughWallClocksAreBehind) {

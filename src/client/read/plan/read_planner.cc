@@ -93,6 +93,19 @@ Result<void> validate_specification(const ReadSpecification& specification) {
   return {};
 }
 
+// The error of a deleted path has the later ranges in which a recovery may have lost another story with that path.
+// Returns kDataLoss if the read overlaps one of them, and otherwise `error` without them.
+Error check_lost_successor(Error error, const ReadSpecification& specification, Timestamp cursor_time, Timestamp now) {
+  const std::vector<LostRange> ranges = std::exchange(error.lost_ranges, {});
+  if (!specification.start && !specification.cursor) return error;
+  const Timestamp start = resolve_bound(specification.start.value_or(cursor_time), now);
+  for (const LostRange& range : ranges) {
+    if (std::max(start, range.start) < std::min(resolve_bound(specification.end, now), range.end))
+      return make_lost_range_error({range.start, range.end}, range.story);
+  }
+  return error;
+}
+
 std::vector<std::string> list_distinct_paths(const std::vector<std::string>& sources) {
   const std::set<std::string, std::less<>> distinct_sources(sources.begin(), sources.end());
   std::vector<std::string> paths;
@@ -155,6 +168,16 @@ void ReadPlanner::resolve_path(const std::string& path) {
 }
 
 void ReadPlanner::check_deleted_source(const std::string& path, Result<StoryLayout> layout) {
+  if (!layout && layout.error().code == ErrorCode::kExpired) {
+    // A read that skips the path learns of the loss from the registry, and a running follow from its story's id.
+    if (plan_.parameters.skips_expired || specification_.is_after_restore) {
+      layout = Error{ErrorCode::kExpired, layout.error().message};
+    } else {
+      // A new session may not know the cluster time. It only selects one of two errors here.
+      const Timestamp now = std::max(session_.estimate_cluster_time(), session_.get_runtime().get_wall_time());
+      layout = check_lost_successor(layout.error(), specification_, plan_.parameters.start.timestamp, now);
+    }
+  }
   if (layout || !specification_.is_after_restore) return handle_layout(path, std::move(layout));
   const std::map<std::string, StoryId>& followed = plan_.parameters.follow_history->named_stories;
   if (!followed.contains(path)) return handle_layout(path, std::move(layout));
