@@ -16,6 +16,9 @@ Making the command a group leader was rejected, because `setsid` then fails or f
 A reviewer found three faults in the first version. It signalled children before their parents, so a nested `run` finished preempted trials. A forwarded `SIGUSR1`
 killed `timeout`, and so did a `SIGHUP` under `nohup`. Parents now come first, and those two signals spare such wrappers.
 
+A fourth was that `run -- setsid --fork JOB` killed the job and finished its claim, which dropped a run that 0.5.0 completed. After a success, other sessions are now left alone, unless the finish
+fails. Waiting for them would hang on any daemon that the command has started, and a finished claim has no successor that they could run beside.
+
 **Cost.** `run` needs `/proc`, and stores one more renewal before the start. The command inherits two descriptors from 100 on. A process that the command leaves
 behind delays the finish by up to `--kill-after`. If `run` and its watchdog both get `SIGKILL`, a process outside the command's group survives.
 

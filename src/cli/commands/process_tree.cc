@@ -104,7 +104,6 @@ std::vector<ProcessTree::Member> ProcessTree::list_members() const {
     }
     const auto [name, group] = child.mapped();
     if (child.key() == own_name && foreign_children_.contains(name)) continue;
-    parents.push_back(name);
     Member member{name, group, name, processes.contains(name)};
     if (depth > 0) {
       const std::string status = read_process_file(std::to_string(name), "status");
@@ -114,6 +113,8 @@ std::vector<ProcessTree::Member> ProcessTree::list_members() const {
       member.process_id = process_ids[depth];
       member.group_id = group_ids[depth];
     }
+    if (excludes_other_sessions_ && ::getsid(member.process_id) != ::getsid(0)) continue;
+    parents.push_back(name);
     if (member.process_id > 0 && member.process_id != watchdog_id_) members.push_back(member);
   }
   return members;

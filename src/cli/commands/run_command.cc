@@ -127,6 +127,9 @@ ExitStatus record_exit(SupervisedCommand& command, const Story& story, const Cla
   const std::string payload = json::serialize(members);
   const ClaimResult renewal = renew_claim(command, story, holder);
   if (has_holder_ended_claim(renewal, renewals)) {  // The command itself has.
+    const ClaimListResult claims = story.list_claims(std::vector{holder.operation_id});
+    if (claims && claims->front().state == ClaimState::kFinished && claims->front().generation == holder.generation)
+      command.detach_remaining_processes();
     const std::string operation_id =
         fmt::format("exit/{:016x}/{}", compute_hash64(holder.operation_id), holder.generation);
     const NewEvent event{.payload = payload, .kind = kExitKind, .run_id = claim.run_id, .operation_id = operation_id};
@@ -137,10 +140,11 @@ ExitStatus record_exit(SupervisedCommand& command, const Story& story, const Cla
   if (!renewal) return report_claim_error(renewal.error(), output);
 
   // The leader stores the event with the update, so a replaced owner stores none.
-  const bool is_done = exit.status == 0 && !exit.interrupting_signal;
-  const ClaimUpdate update{
-      .action = is_done ? ClaimAction::kFinish : ClaimAction::kRelease, .kind = kExitKind, .event_payload = payload};
+  const ClaimUpdate update{.action = exit.is_success() ? ClaimAction::kFinish : ClaimAction::kRelease,
+                           .kind = kExitKind,
+                           .event_payload = payload};
   const ClaimResult ended = call_until_answered(command, [&] { return story.update_claim(holder, update); });
+  if (ended && exit.is_success()) command.detach_remaining_processes();
   // The next take may have followed a release whose outcome was unknown.
   const bool is_ended = ended || has_holder_ended_claim(ended, renewals);
   return is_ended ? static_cast<ExitStatus>(exit.status) : report_claim_error(ended.error(), output);

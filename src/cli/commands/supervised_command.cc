@@ -119,10 +119,16 @@ CommandExit SupervisedCommand::wait_for_exit() {
     // All pending signals are handled before the exit that they may have caused.
     if (signal == 0 && !exit_) receive_exit();
     reap_children();
-    if (exit_ && watchdog_id_ == 0 && tree.is_empty()) return *exit_;
+    const bool is_success = exit_ && exit_->is_success();
+    if (is_success) tree.exclude_other_sessions();
+    if (exit_ && (watchdog_id_ == 0 || is_success) && tree.is_empty()) return *exit_;
     if (exit_ || is_stop_requested) tree.begin_termination();
     tree.kill_overdue_members();
   }
+}
+
+void SupervisedCommand::detach_remaining_processes() const {
+  if (watchdog_id_ > 0) ::kill(watchdog_id_, SIGKILL);
 }
 
 void SupervisedCommand::handle_signal(int signal) {

@@ -17,6 +17,8 @@ struct CommandExit {
   int status = 0;  // The command's, or 128 plus the number of the signal that ended it.
   // The terminating signal that this process had received by then, so that the command may have left its work undone.
   std::optional<int> interrupting_signal;
+
+  bool is_success() const { return status == 0 && !interrupting_signal; }
 };
 
 // Runs a command below a watchdog (see job_watchdog.h). Every process that the command starts ends with it, and with
@@ -35,8 +37,11 @@ class SupervisedCommand {
   // Makes wait_for_exit end the job. Thread-safe. Requires that the watchdog has started.
   static void request_stop();
   // Forwards this process's terminating and user-defined signals until no process of the job is left. SIGTSTP stops
-  // the job for as long as this process.
+  // the job for as long as this process. After a success, the processes in other sessions are left running until the
+  // destruction, since the command may have detached its work.
   CommandExit wait_for_exit();
+  // Lets those processes outlive this one.
+  void detach_remaining_processes() const;
   // Call it repeatedly during a long wait after the job's end. It lets the terminal's signals take their effect on this
   // process at once, and SIGTERM and SIGHUP after the kill delay. SIGUSR1 and SIGUSR2 stay blocked.
   void unblock_signals();

@@ -122,14 +122,34 @@ def test_process_that_outlasts_the_delay_is_killed(story, start_job, cause):
     wait_until(lambda: read_state(worker_id) == "Z")
 
 
-def test_claim_is_finished_after_the_processes_that_the_command_leaves(story, start_job, exit_path, tmp_path):
-    script = f'setsid "$@" & while [ ! -e {tmp_path}/done ]; do sleep 0.01; done'
+@pytest.mark.parametrize(("wrapper", "status"), [("timeout 1h", 0), ("setsid", 1)])
+def test_claim_ends_after_the_processes_that_the_command_leaves(story, start_job, exit_path, tmp_path, wrapper, status):
+    script = f'{wrapper} "$@" & while [ ! -e {tmp_path}/done ]; do sleep 0.01; done; exit {status}'
     job, _ = start_job(["sh", "-c", script, "sh"])
     (tmp_path / "done").touch()
     assert job.stdout.readline() == "terminated\n"
     assert story.list_claims()[0].state == "held"
     exit_path.touch()
-    assert (job.stdout.read(), job.wait(), story.list_claims()[0].state) == ("saved\n", 0, "finished")
+    assert (job.stdout.read(), job.wait(), story.list_claims()[0].state) == (
+        "saved\n",
+        status,
+        "free" if status else "finished",
+    )
+
+
+@pytest.mark.parametrize("finishes_itself", [False, True])
+def test_successful_command_may_detach_its_work(story, start_job, exit_path, tmp_path, finishes_itself):
+    script = f'setsid --fork "$@"; while [ ! -e {tmp_path}/done ]; do sleep 0.01; done'
+    job, worker_id = start_job(["sh", "-c", script, "sh"])
+    if finishes_itself:
+        [claim] = story.list_claims()
+        story.finish_claim("launch", claim.owner, claim.generation)
+    (tmp_path / "done").touch()
+    assert (job.wait(), story.list_claims()[0].state) == (0, "finished")
+    os.kill(worker_id, signal.SIGUSR1)
+    os.kill(worker_id, signal.SIGTERM)
+    exit_path.touch()
+    assert sorted(job.stdout.read().split()) == ["checkpoint", "saved", "terminated"]
 
 
 def test_watchdog_does_not_have_the_name_of_run(start_job):
