@@ -50,6 +50,14 @@ BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<Pend
   return id;
 }
 
+std::vector<std::pair<StoryId, Timestamp>> BuildDispatcher::list_range_starts() const {
+  std::vector<std::pair<StoryId, Timestamp>> starts;
+  for (const auto& [id, build] : builds_) {
+    for (const PendingRange& range : build.request.pending_ranges) starts.emplace_back(range.story.id, range.start);
+  }
+  return starts;
+}
+
 size_t BuildDispatcher::count_builds(const NodeRecord& builder) const {
   return std::ranges::count_if(builds_, [&](const auto& entry) { return entry.second.builder == builder.disk; });
 }

@@ -24,6 +24,8 @@ class BuildDispatcher {
   const NodeRecord* find_least_loaded_builder() const;
 
   BuildId start_build(const NodeRecord& builder, std::vector<PendingRange> pending_ranges);
+  // Returns the story and the start of each range that is being built.
+  std::vector<std::pair<StoryId, Timestamp>> list_range_starts() const;
 
  private:
   struct Build {

@@ -12,6 +12,7 @@ constexpr size_t kMaxPendingRangesPerBuild = 512;
 constexpr Duration kMinTwoHolderDuration = 2s;
 constexpr Duration kMinFailureDuration = 2s;
 constexpr Duration kMaxFailureInterval = 15s;  // Exceeds the timeouts of one attempt.
+constexpr Duration kMaxBlockedDuration = 70s;  // Exceeds what a poller allows for the largest range on a slow link.
 
 }  // namespace
 
@@ -34,6 +35,7 @@ MergeScheduler::MergeScheduler(Tiers& tiers)
       reload_timer_(tiers.runtime, 1s, [this] {
         remove_stale_stories();
         drop_unconfirmed_uploads();
+        update_blocked_stories();
         reload_failed_stories();
       }) {
   tiers.server.register_handler<ReportShardsRequest>(
@@ -60,7 +62,7 @@ ReportShardsReply MergeScheduler::handle_report(const ReportShardsRequest& repor
   for (const StoryId id : reported_stories) {
     // Each call visits all shards of the story, of which thousands can accumulate while nothing is published.
     notify_keepers(id, stories_.at(id).plan);
-    if (stories_.at(id).is_failing(tiers_.get_monotonic_time())) reply.failing_stories.push_back(id);
+    if (stories_.at(id).is_failing(tiers_.get_monotonic_time()) || is_stalled(id)) reply.failing_stories.push_back(id);
   }
   return reply;
 }
@@ -81,6 +83,23 @@ void MergeScheduler::drop_unconfirmed_uploads() {
   for (auto& [id, story] : stories_) {
     if (story.plan.drop_unconfirmed_extents()) STORYLOG_COVER("merger.unconfirmed_upload_dropped");
   }
+}
+
+// A poller judges only open shards, so it misses the stall of a story that is resharded often.
+void MergeScheduler::update_blocked_stories() {
+  const auto previous_stories = std::exchange(blocked_stories_, {});
+  for (const auto& [id, start] : dispatcher_.list_range_starts()) {
+    const auto story = stories_.find(id);
+    if (story == stories_.end() || start != story->second.plan.get_watermark()) continue;
+    const auto previous = previous_stories.find(id);
+    const bool is_unchanged = previous != previous_stories.end() && previous->second.first == start;
+    blocked_stories_[id] = is_unchanged ? previous->second : std::pair(start, tiers_.get_monotonic_time());
+  }
+}
+
+bool MergeScheduler::is_stalled(StoryId id) const {
+  const auto entry = blocked_stories_.find(id);
+  return entry != blocked_stories_.end() && tiers_.get_monotonic_time() - entry->second.second > kMaxBlockedDuration;
 }
 
 void MergeScheduler::run_scheduler() {

@@ -51,6 +51,8 @@ class MergeScheduler {
   void run_scheduler();
   void remove_stale_stories();
   void drop_unconfirmed_uploads();
+  void update_blocked_stories();
+  bool is_stalled(StoryId id) const;
   std::set<StoryId> list_failed_stories() const;
   void load_new_stories();
   void reload_failed_stories();
@@ -75,6 +77,8 @@ class MergeScheduler {
   std::set<StoryId> new_stories_;
   std::set<StoryId> changed_stories_;  // May have segments to publish.
   bool is_loading_ = false;
+  // For each story whose watermark waits for a build: that watermark, and since when it has waited.
+  std::map<StoryId, std::pair<Timestamp, MonotonicTime>> blocked_stories_;
   bool is_reloading_ = false;
   bool is_publishing_ = false;
   MonotonicTime next_publish_time_;
