@@ -18,4 +18,7 @@ which the cache would never leave.
 **Cost.** Two watches per merger, and one listing of the nodes for each group of concurrent reads that need an unknown disk. Without etcd, a file whose disks
 were removed is `UNAVAILABLE` instead of `DATA_LOSS`. A merger without etcd does not learn that another has restarted, and stores no file on it.
 
+The simulation had missed it, because no fault cut one node from etcd for long. It now has that fault, with additions and drains of mergers meanwhile, and `DiskChecker` compares losses,
+drains and health with the disks.
+
 **Tests.** `OutdatedMembership.ReadsFilesOfMergersThatTheListingLacks` and `OutdatedMembership.MergerLeavesACoordinatorWhoseListingIsOutdated`.

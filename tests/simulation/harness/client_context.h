@@ -20,6 +20,7 @@ struct WorkloadState {
   std::set<std::string> finished_leases;
   size_t race_count = 0;
   bool are_drains_suspended = false;
+  std::function<void(const Error&)> on_data_loss;  // Receives each such error of a read when it arrives. May be empty.
   // Once set, clients start no more calls, and followers stop after they pass this cluster time.
   std::optional<Timestamp> end_timestamp;
 };

@@ -57,6 +57,22 @@ void ClusterOperator::remove_node(Host& host, NodeChange change) {
   });
 }
 
+void ClusterOperator::change_drain(const Host& host, NodeChange change) {
+  if (cluster_.get_workload().removed_nodes.contains(host.get_name())) return;
+  STORYLOG_LOG(kInfo, "changing node={} to is_draining={}", host.get_name(), change == NodeChange::kDrain);
+  change_node(session_, {host.get_name(), change}, kRequestTimeout, [change](const Result<void>& changed) {
+    if (changed && change == NodeChange::kDrain) STORYLOG_COVER("operator.merger_drained");
+  });
+}
+
+void ClusterOperator::cancel_drain(const Host& host) {
+  if (cluster_.get_workload().removed_nodes.contains(host.get_name())) return;
+  const auto on_cancelled = [this, &host](const Result<void>& cancelled) {
+    if (!cancelled) session_.schedule_task(200ms, [this, &host] { cancel_drain(host); });
+  };
+  change_node(session_, {host.get_name(), NodeChange::kCancelDrain}, kRequestTimeout, on_cancelled);
+}
+
 void ClusterOperator::save_disks() {
   for (const Host& host : cluster_.get_hosts()) {
     if (host.role) saved_disks_[host.get_name()] = host.machine.get_disk().take_snapshot();
@@ -224,7 +240,9 @@ Result<void> ClusterOperator::reopen_partitions(Duration timeout) {
 
 std::vector<std::string> ClusterOperator::fetch_problems() {
   std::optional<std::vector<std::string>> problems;
+  const Revision request_revision = simulator_.get_metadata().get_revision();
   session_.call_coordinator(GetClusterStatusRequest{}, kRequestTimeout, [&](const Result<ClusterStatus>& status) {
+    if (status && !cluster_.get_workload().history.may_lose_data) disk_checker_.check_status(*status, request_revision);
     problems = status ? status->problems : std::vector{status.error().message};
   });
   simulator_.run_until([&] { return problems.has_value(); });

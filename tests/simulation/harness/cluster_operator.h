@@ -1,6 +1,7 @@
 #pragma once
 
 #include "schema/protocol/admin_messages.h"
+#include "simulation/harness/disk_checker.h"
 #include "simulation/harness/metadata_loss.h"
 #include "simulation/harness/simulated_cluster.h"
 
@@ -18,7 +19,14 @@ class ClusterOperator {
   void replace_node(Host& host, NodeChange change);
   bool is_replacing_node() const { return is_replacing_node_; }
 
+  void add_merger() { cluster_.start_host(NodeRole::kMerger); }
+  // Drains `host`, or cancels its drain, and ignores the outcome.
+  void change_drain(const Host& host, NodeChange change);
+  // Repeats the cancellation until it succeeds, or the removal of `host` begins.
+  void cancel_drain(const Host& host);
+
   MetadataLoss& get_metadata_loss() { return metadata_loss_; }
+  const DiskChecker& get_disk_checker() const { return disk_checker_; }
 
   // Runs the simulation until the cluster reports no problem. From then on, earlier damage to a disk no
   // longer counts against the fault model.
@@ -56,6 +64,7 @@ class ClusterOperator {
   SimulatedCluster& cluster_;
   Session session_;
   MetadataLoss metadata_loss_{simulator_, cluster_};
+  DiskChecker disk_checker_{simulator_, cluster_};
   bool is_replacing_node_ = false;
   std::vector<std::string> removed_nodes_;
   std::map<std::string, DiskImage> saved_disks_;  // By host name.

@@ -59,6 +59,7 @@ FaultInjector::FaultInjector(Simulator& simulator, const Scenario& scenario, Sim
     add_kind(3, {"roll_back_machine", &FaultInjector::roll_back_machine});
   }
   if (!scenario.exceeds_fault_model) add_kind(1, {"destroy_metadata", &FaultInjector::destroy_metadata});
+  if (scenario.merger_count > 0) add_kind(2, {"cut_node_from_metadata", &FaultInjector::cut_node_from_metadata});
   add_kind(scenario.has_hot_story ? 16 : 1, {"overload_cpu", &FaultInjector::overload_cpu});
   add_kind(1, {"steal_cpu", &FaultInjector::steal_cpu});
   if (scenario.contended_story_count > 0) add_kind(8, {"hand_off_first_shard", &FaultInjector::hand_off_first_shard});

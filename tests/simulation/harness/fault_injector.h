@@ -73,6 +73,9 @@ class FaultInjector {
   void change_clock_rate(Host& host, Duration duration);
 
   void degrade_metadata(Host& host, Duration duration);
+  // Cuts one coordinator or merger from etcd alone, for much longer than `duration`, while the mergers change.
+  void cut_node_from_metadata(Host& host, Duration duration);
+  void change_mergers(Duration duration);
   void destroy_metadata(Host& host, Duration duration);
   void degrade_archive(Host& host, Duration duration);
   void cut_archive_power(Host& host, Duration duration);
@@ -88,6 +91,7 @@ class FaultInjector {
   std::map<std::string, DiskImage> old_disks_;  // By host name.
   size_t active_fault_count_ = 0;
   bool has_replaced_node_ = false;
+  bool has_cut_node_from_metadata_ = false;
   bool is_wall_clock_stepped_ = false;
 };
 

@@ -100,6 +100,7 @@ void RecordedRead::handle_error(const Error& error) {
   STORYLOG_LOG(kDebug, "the read called at {} failed: {}", call_.call_time, error);
   call_.error = error;
   if (error.code == ErrorCode::kDataLoss) STORYLOG_COVER("workload.read_data_loss");
+  if (error.code == ErrorCode::kDataLoss && client_.state.on_data_loss) client_.state.on_data_loss(error);
   if (error.code == ErrorCode::kExpired) STORYLOG_COVER("workload.read_expired");
   if (!call_.is_follow || error.code != ErrorCode::kUnavailable) return reader_.reset();
   timer_->start(100ms, [this] { resume_follow(); });

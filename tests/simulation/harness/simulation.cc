@@ -119,6 +119,7 @@ SimulationReport Simulation::make_report(const Result<void>& recovered) {
   SimulationReport report{check_history(workload_.history), compute_history_hash()};
   std::ranges::copy(cluster_.get_unexpected_exits(), std::back_inserter(report.violations));
   std::ranges::copy(operator_.check_removals(), std::back_inserter(report.violations));
+  std::ranges::copy(operator_.get_disk_checker().list_violations(), std::back_inserter(report.violations));
   if (cutoff_checker_) std::ranges::copy(cutoff_checker_->get_violations(), std::back_inserter(report.violations));
   if (!recovered) report.violations.push_back("recovery: " + recovered.error().message);
   return report;
