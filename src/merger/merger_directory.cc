@@ -11,24 +11,21 @@ constexpr Duration kRefreshInterval = 500ms;
 constexpr Duration kProbeTimeout = 1s;
 constexpr int kMaxMismatchCount = 4;
 
-void ignore_result(const Result<void>& /*result*/) {}
-
 }  // namespace
 
 MergerDirectory::MergerDirectory(const MergerContext& context)
     : context_(context),
       membership_(context, [this] { update_mergers(); }),
-      refresh_timer_(context.runtime, kRefreshInterval, [this] { refresh_listing(ignore_result); }) {
-  refresh_listing(ignore_result);
+      refresh_timer_(context.runtime, kRefreshInterval, [this] { refresh_listing(); }) {
+  refresh_listing();
 }
 
-void MergerDirectory::refresh_listing(const Callback<void>& callback) {
-  context_.session.list_mergers(2s, [this, callback](Result<ListMergersReply> reply) {
-    if (!reply) return callback(reply.error());
+void MergerDirectory::refresh_listing() {
+  context_.session.list_mergers(2s, [this](Result<ListMergersReply> reply) {
+    if (!reply) return;
     listing_ = std::move(*reply);
     update_mergers();
     check_listing();
-    callback({});
   });
 }
 

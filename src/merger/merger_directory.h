@@ -19,8 +19,6 @@ class MergerDirectory {
  public:
   explicit MergerDirectory(const MergerContext& context);
 
-  // Asks a coordinator now. Its answer may be outdated too.
-  void refresh_listing(const Callback<void>& callback);
   // See MergerMembership. The directory is at least as new as the result when `callback` runs.
   void confirm_membership(Callback<ConfirmedMembership> callback) {
     membership_.confirm_membership(std::move(callback));
@@ -56,6 +54,7 @@ class MergerDirectory {
   bool is_unreachable(const std::string& name) const { return unreachable_mergers_.contains(name); }
 
  private:
+  void refresh_listing();
   void update_mergers();
   void check_listing();
   // Returns the number of live mergers that precede this one, if it is live, and that of all live ones.
