@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
-set(cli_sources main.cc command.cc output.cc bench/load_arguments.cc bench/report_output.cc)
+set(cli_sources main.cc command.cc deferred_interrupt.cc output.cc bench/load_arguments.cc bench/report_output.cc)
 list(TRANSFORM cli_sources PREPEND ${PROJECT_SOURCE_DIR}/src/cli/)
 add_executable(storylog-peer-bench ${sources} ${cli_sources})
 target_compile_definitions(storylog-peer-bench PRIVATE STORYLOG_VERSION="${PROJECT_VERSION}")

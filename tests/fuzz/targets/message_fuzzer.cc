@@ -12,8 +12,8 @@ template <typename Message>
 bool check_message(std::string_view bytes) {
   const Result<Message> message = deserialize<Message>(bytes);
   if (!message) return false;
-  const std::string canonical_bytes = serialize(*message);
-  STORYLOG_CHECK(serialize(*deserialize<Message>(canonical_bytes)) == canonical_bytes);
+  const std::string canonical_bytes = serialization::encode_message(*message);
+  STORYLOG_CHECK(serialization::encode_message(*deserialize<Message>(canonical_bytes)) == canonical_bytes);
   return true;
 }
 
@@ -23,7 +23,7 @@ std::string generate_seed(ValueGenerator& generator) {
   return boost::mp11::mp_with_index<kTypeCount>(generator.draw_integer(0, kTypeCount - 1), [&](auto index) {
     const TypeIndex type_index = index;
     return std::string(view_bytes(type_index)) +
-           serialize(generator.draw_value<boost::mp11::mp_at<SchemaTypes, decltype(index)>>());
+           serialization::encode_message(generator.draw_value<boost::mp11::mp_at<SchemaTypes, decltype(index)>>());
   });
 }
 
