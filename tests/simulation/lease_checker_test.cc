@@ -151,6 +151,18 @@ TEST_F(LeaseCheckerTest, DetectsOneExtraCheckpoint) {
   expect_violation("checkpoints");
 }
 
+TEST_F(LeaseCheckerTest, DetectsRestartOfALeaseWithoutARenewal) {
+  history.has_final_replay = true;
+  using enum ClaimEventType;
+  for (const ClaimEventType type : {kTake, kTake, kCheckpoint, kCheckpoint}) {
+    events.insert({.timestamp = Timestamp(std::chrono::minutes(events.size())),
+                   .content = {.claim_event_type = type, .starts_lease = true}});
+  }
+  expect_violation("checkpoints");
+  history.leases.push_back({.action = ClaimAction::kRenew, .generation = 2});
+  EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+}
+
 TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {
   history.leases[1].unchanged_since = make_timestamp(15);
   expect_violation("unchanged since");

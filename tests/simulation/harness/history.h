@@ -26,6 +26,7 @@ struct EventContent {
   std::optional<ClaimEventType> claim_event_type{};
   std::string claim_id{};     // With `claim_event_type`.
   std::string claim_nonce{};  // Likewise.
+  bool starts_lease = false;
 
   auto operator<=>(const EventContent&) const = default;
 };

@@ -222,7 +222,8 @@ class LeaseChecker {
 };
 
 // A leader stores at most one checkpoint with each event of a call. Only a full load, which follows an accepted loss,
-// and a retention cause others. No finish needs a reference, because no claim is from an earlier release.
+// a retention and a delayed renewal cause others. No finish needs a reference, because no claim is from an earlier
+// release.
 void check_checkpoint_counts(const History& history, const std::set<StoredEvent>& events,
                              std::vector<std::string>& violations) {
   if (!history.has_final_replay || history.may_lose_data) return;
@@ -231,6 +232,12 @@ void check_checkpoint_counts(const History& history, const std::set<StoredEvent>
   for (const StoredEvent& event : events) {
     const std::optional<ClaimEventType> type = event.content.claim_event_type;
     if (!type || history.may_remove_events(event.story) || history.accepted_loss_stories.contains(event.story))
+      continue;
+    const auto is_renewal = [&](const LeaseCall& call) {
+      return call.action == ClaimAction::kRenew && is_claim_event(event, call);
+    };
+    if (type == ClaimEventType::kCheckpoint && event.content.starts_lease &&
+        std::ranges::any_of(history.leases, is_renewal))
       continue;
     int64_t& allowed_count = allowed_counts[event.story];
     allowed_count = type == ClaimEventType::kCheckpoint ? allowed_count - 1 : 1;
