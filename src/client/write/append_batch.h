@@ -37,6 +37,7 @@ struct DeliveryState {
   StoryId story;                          // To which the attempts go.
   Timestamp id_horizon;                   // See AppendRequest. No unanswered attempt stores the event below it.
   Timestamp min_timestamp;                // See AppendRequest. The lowest one of the unanswered attempts.
+  bool may_be_overtaken = false;          // An earlier shard may have refused the event and stored a later one.
 
   // No unanswered attempt gives an event a keeper stamp below the result.
   Timestamp get_lowest_stamp() const { return std::max(id_horizon, min_timestamp); }

@@ -177,6 +177,7 @@ void AppendQueue::generate_ids(AppendBatch& batch, Timestamp cluster_time) {
 
 void AppendQueue::reroute_batches(ShardId shard, const StoryRoute& route, const Error& deletion_error) {
   STORYLOG_CHECK(get_counts(shard).in_flight_count == 0, "shard={}", shard);
+  mark_overtaken_batches(shard);
   for (auto next_batch = batches_.begin(); next_batch != batches_.end() && is_routed(*next_batch);) {
     const auto batch = next_batch++;
     if (batch->shard != shard) continue;
@@ -387,8 +388,16 @@ Timestamp AppendQueue::find_latest_unanswered_deadline(ShardId shard) const {
 // excludes that.
 bool AppendQueue::can_extend_deadline(const AppendBatch& batch, Timestamp latest_unanswered_deadline) const {
   if (!options_.is_ordered || options_.shared_timeout || batch.appends.empty()) return true;
-  return batch.appends.front().index >= get_counts(batch.shard).stored_end_index &&
+  return !batch.delivery.may_be_overtaken && batch.appends.front().index >= get_counts(batch.shard).stored_end_index &&
          batch.delivery.deadline.cluster_time >= latest_unanswered_deadline;
+}
+
+// The counts and the other batches of `shard` are unknown to can_extend_deadline once a batch has another shard.
+void AppendQueue::mark_overtaken_batches(ShardId shard) {
+  const Timestamp latest_unanswered_deadline = find_latest_unanswered_deadline(shard);
+  for (AppendBatch& batch : batches_) {
+    if (batch.shard == shard) batch.delivery.may_be_overtaken = !can_extend_deadline(batch, latest_unanswered_deadline);
+  }
 }
 
 // Returns whether the batch should be sent again because the cluster time has stepped over its deadline.

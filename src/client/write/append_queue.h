@@ -158,6 +158,7 @@ class AppendQueue {
   void queue_batch(Iterator batch, ShardId shard);
   bool try_merge_batch(Iterator batch, Iterator later_batch);
   bool can_extend_deadline(const AppendBatch& batch, Timestamp latest_unanswered_deadline) const;
+  void mark_overtaken_batches(ShardId shard);
   Timestamp find_latest_unanswered_deadline(ShardId shard) const;
   bool has_early_deadline(const AppendBatch& batch, const AppendReply& reply, MonotonicTime now) const;
   void extend_deadlines();

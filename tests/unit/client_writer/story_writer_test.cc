@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
 #include <deque>
 
 #include "client/write/congestion_window.h"
@@ -664,6 +665,56 @@ TEST_F(StoryWriterTest, EventThatALaterOneHasOvertakenAtAClockStepIsNotSentAgain
   wait_for_results();
   EXPECT_EQ(results[1]->error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(events.back().payload, "second");
+}
+
+TEST(ClockStepTest, OvertakenEventIsNotStoredByTheSuccessorOfItsShard) {
+  for (const bool loses_replies : {false, true}) {
+    for (uint32_t shard_count = 1; shard_count <= 4; ++shard_count) {
+      SCOPED_TRACE(fmt::format("loses_replies={} shard_count={}", loses_replies, shard_count));
+      WriterHarness harness;
+      harness.open_story();
+      harness.clock_step = 20s;
+      harness.loses_reply = [&](const AppendRequest&) { return loses_replies && harness.ended_shards.empty(); };
+      harness.append_event({.payload = "first", .operation_id = "first/"}, 10s);
+      harness.simulator.run_for(10us);
+      harness.append_event({.payload = "second", .operation_id = "second/"}, 1min);
+      ASSERT_TRUE(harness.simulator.run_until([&] { return harness.events.size() == 2; }));
+      harness.reshard_story(shard_count);
+      harness.wait_for_results();
+      EXPECT_FALSE(harness.results[1].value());
+      EXPECT_EQ(harness.events.back().payload, "second");
+    }
+  }
+}
+
+TEST(ClockStepTest, KeepsRunOrderUnderRandomFaultsAndTimeouts) {
+  for (uint64_t seed = 1; seed <= 300; ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    WriterHarness harness(seed);
+    const auto draw_below = [&](uint64_t limit) { return harness.session.get_runtime().generate_random() % limit; };
+    harness.writer.emplace(harness.session, "chronicle/story", StoryWriterOptions{.shares_deadline = seed % 4 == 0});
+    harness.loses_reply = harness.drops_request = [&](const AppendRequest&) { return draw_below(15) == 0; };
+    harness.reject_request = [&](const AppendRequest& request) {
+      return draw_below(30) == 0 ? reject_as_overloaded(request) : std::nullopt;
+    };
+    for (int step = 0; step < 100; ++step) {
+      const std::string number = std::to_string(step);
+      harness.append_event({.payload = number, .run_id = std::to_string(draw_below(2)), .operation_id = number + "/"},
+                           std::array{2s, 10s, 60s}[draw_below(3)]);
+      harness.simulator.run_for(std::chrono::microseconds(draw_below(draw_below(10) == 0 ? 100'000 : 3000)));
+      if (draw_below(15) == 0) harness.clock_step += std::array{5s, 20s, 300s}[draw_below(3)];
+      if (draw_below(10) == 0) harness.reshard_story(1 + draw_below(3));
+      if (draw_below(20) == 0) harness.elect_leader(draw_below(3));
+    }
+    harness.wait_for_results();
+    std::map<std::string, size_t> next_indexes;
+    for (const FakeCluster::StoredEvent& event : harness.events) {
+      const size_t index = std::stoul(event.payload);
+      const AppendResult& result = harness.results[index].value();
+      ASSERT_TRUE(result || result.error().code == ErrorCode::kOutcomeUnknown) << result.error().message;
+      ASSERT_GE(index, std::exchange(next_indexes[event.run_id], index + 1));
+    }
+  }
 }
 
 TEST_F(StoryWriterTest, RefusesATimestampInUnixSeconds) {
