@@ -103,7 +103,9 @@ ReplicaState::ReplicaState(ReplicationContext& replication_context, PartitionId 
       partition(partition_id),
       schedule_update(std::move(schedule)),
       store(partition, context.wal, context.cache, *context.readers),
-      key(context.node, partition, [this] {
+      key(context.node, partition, [this, known_epoch = Epoch()]() mutable {
+        if (const Epoch epoch = get_active_epoch(key.get_record()).number; std::exchange(known_epoch, epoch) != epoch)
+          epoch_adoption_time = context.get_monotonic_time();
         store.apply_epoch_chain(key.get_record().epochs);
         if (!is_loss_accepted(key.get_record()))
           store.discard_abandoned_salvages(get_active_epoch(key.get_record()), key.get_record().salvage_number);

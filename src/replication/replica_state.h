@@ -157,6 +157,7 @@ struct ReplicaState {
   LogIndex durable_index = 0;
   LogIndex catch_up_index = 0;  // Entries through it are committed, and are copied from peers if they are missing.
   std::optional<MonotonicTime> last_commit_time;
+  MonotonicTime epoch_adoption_time;  // When this replica learned of the active epoch.
 };
 
 }  // namespace storylog

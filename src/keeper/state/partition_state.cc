@@ -66,6 +66,8 @@ Result<void> PartitionState::apply_entry(const LogEntry& entry, ShardObserver& o
   } else {
     applied = apply_sections(entry, observer);
   }
+  if (entry.content.is_snapshot || applied_index_ == 0) snapshot_clock_ = entry.clock;
+  bytes_since_snapshot_ = entry.content.is_snapshot ? 0 : bytes_since_snapshot_ + entry.content.payload.size();
   applied_index_ = entry.index;
   clock_ = entry.clock;
   return applied;

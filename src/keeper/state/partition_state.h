@@ -58,6 +58,9 @@ class PartitionState {
   // Returns the newest snapshot entry before which all events are trimmed, unless an earlier call returned it.
   std::optional<LogIndex> take_trimmable_snapshot();
   bool has_untrimmed_snapshot() const { return !snapshots_.empty(); }
+  // These refer to the last applied snapshot entry, or to the log's first entry if there is none.
+  Timestamp get_snapshot_clock() const { return snapshot_clock_; }
+  size_t get_bytes_since_snapshot() const { return bytes_since_snapshot_; }
 
   LogIndex get_applied_index() const { return applied_index_; }
   // Returns the partition clock of the last applied entry.
@@ -118,6 +121,8 @@ class PartitionState {
   std::set<ShardId> unpublished_shards_;
   std::set<ShardId> releasing_shards_;  // Those that may still hold trimmed events or ids in memory.
   std::deque<UntrimmedSnapshot> snapshots_;
+  Timestamp snapshot_clock_;
+  size_t bytes_since_snapshot_ = 0;
   LoggedDictionaries dictionaries_;
   std::vector<IndexEntry> new_events_;
   size_t new_id_count_ = 0;  // Of the last entry.

@@ -30,7 +30,8 @@ Proposer::Proposer(ReplicatedLog& log, const PartitionState& state, const Keeper
       state_(state),
       options_(options),
       builder_(state.get_version()),
-      last_snapshot_time_(state.get_clock()) {
+      last_snapshot_time_(state.get_snapshot_clock()),
+      bytes_since_snapshot_(state.get_bytes_since_snapshot()) {
   shards_.reserve(state.get_shards().size());
   for (const auto& [shard_id, shard] : state.get_shards()) {
     shards_.emplace(shard_id, shard.record);

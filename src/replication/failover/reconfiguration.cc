@@ -8,6 +8,7 @@
 #include "metadata/keys.h"
 #include "metadata/machine.h"
 #include "metadata/records.h"
+#include "replication/failover/epoch_history.h"
 #include "replication/failover/failure_detector.h"
 #include "replication/failover/membership.h"
 #include "replication/failover/reachability_monitor.h"
@@ -312,6 +313,7 @@ void Reconfiguration::evaluate_probe() {
   const NodeRecord& self = context.node.self;
   const Candidate leader{{{self.name, self.address}, self.incarnation, self.disk}, get_machine_id(self)};
   epoch_.members = select_members(initial_version_.record, leader, available);
+  omit_delayed_member();
   const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
   if (must_wait_for_address_test(can_proceed) && can_proceed) return;
   if (!probe_.is_finished() &&
@@ -331,6 +333,25 @@ void Reconfiguration::evaluate_probe() {
   claim_epoch();
 }
 
+size_t Reconfiguration::count_untrimmed_epochs() const {
+  return count_needed_epochs(initial_version_.record, state_.store.get_first_needed_index());
+}
+
+bool Reconfiguration::is_epoch_younger_than(Duration age) const {
+  return state_.context.get_monotonic_time() - state_.epoch_adoption_time < age;
+}
+
+// A keeper that restarts in a loop causes no epochs while it is no member.
+void Reconfiguration::omit_delayed_member() {
+  if (!is_epoch_younger_than(compute_admission_delay(count_untrimmed_epochs()))) return;
+  const std::vector<EpochMember>& old_members = get_active_epoch(initial_version_.record).members;
+  for (auto member = epoch_.members.end() - 1; epoch_.members.size() > 2 && member > epoch_.members.begin(); --member) {
+    if (std::ranges::count(old_members, member->incarnation, &EpochMember::incarnation) > 0) continue;
+    STORYLOG_COVER("replication.admission_delayed");
+    member = epoch_.members.erase(member);
+  }
+}
+
 // An assignee on this leader's machine cannot join the epoch, so it never becomes a follower that could take over.
 void Reconfiguration::hand_over_to_assignee(const std::vector<Candidate>& available) {
   const auto is_assignee_member = [this](const EpochMember& member) {
@@ -343,6 +364,8 @@ void Reconfiguration::hand_over_to_assignee(const std::vector<Candidate>& availa
 }
 
 void Reconfiguration::claim_epoch() {
+  if (const size_t epoch_count = count_untrimmed_epochs(); is_epoch_younger_than(compute_epoch_delay(epoch_count)))
+    return cancel_attempt(fmt::format("its untrimmed log has {} epochs, which delays the next one", epoch_count));
   enter_step(Step::kClaim);
   PartitionRecord record = initial_version_.record;
   record.last_claimed_epoch = epoch_.number;
@@ -491,8 +514,7 @@ PartitionRecord Reconfiguration::make_activating_record() const {
   }
   record.epochs.push_back(epoch_);
   record.trim_index = std::max(record.trim_index, state_.store.get_first_needed_index());
-  while (record.epochs.size() > 1 && record.epochs[1].base_index < record.trim_index)
-    record.epochs.erase(record.epochs.begin());
+  prune_epochs(record);
   std::erase_if(record.lost_nodes, [this](const std::string& name) { return find_member(epoch_, name) != nullptr; });
   return record;
 }

@@ -84,6 +84,10 @@ class Reconfiguration {
   bool must_avoid_unreachable(const NodeEndpoint& node, const ReplicaStatus& status) const;
   std::optional<std::string> find_obsolescence_cause() const;
   void evaluate_probe();
+  size_t count_untrimmed_epochs() const;
+  bool is_epoch_younger_than(Duration age) const;
+  // Removes a new follower of a three-member epoch, unless the admission delay has passed.
+  void omit_delayed_member();
   void hand_over_to_assignee(const std::vector<Candidate>& available);
   void claim_epoch();
   bool is_hard_to_reach(const NodeEndpoint& node) const;

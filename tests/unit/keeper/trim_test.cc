@@ -107,6 +107,12 @@ TEST_F(KeeperDefaultSnapshotTest, AlternatingStoriesWithLongWindowsCauseOneSnaps
   EXPECT_EQ(std::count_if(entries.begin() + start_index, entries.end(), is_snapshot), 3);
 }
 
+TEST_F(KeeperDefaultSnapshotTest, TrimsTheLogAlthoughEachEpochIsShorterThanTheSnapshotInterval) {
+  for (size_t epoch_count = 0; epoch_count < 15; ++epoch_count, simulator_.run_for(2s))
+    change_leader(kFirstPartition, epoch_count % 2);
+  EXPECT_GT(partitions_[kFirstPartition].first_index, partitions_[kFirstPartition].entries.size() / 2);
+}
+
 TEST_F(KeeperTrimTest, ReplicaThatStartsFromASnapshotStillDeduplicates) {
   const ShardDescriptor idle_shard = create_story(2);
   const auto published_outcomes = append_events({{"a"}});
