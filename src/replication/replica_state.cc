@@ -41,7 +41,8 @@ ReplicaStatus ReplicationContext::get_node_status() const {
           .declines_leadership = slow_leader_hold_down.is_active(get_monotonic_time()),
           .follower_latency = follower_latency,
           .is_unreachable = is_unreachable,
-          .link_delay = link_delay};
+          .link_delay = link_delay,
+          .is_reserve_low = disk_reserve.is_low()};
 }
 
 void ReplicationContext::record_tick(Duration interval) {

@@ -144,6 +144,8 @@ struct ReplicaState {
   const std::string& get_node_name() const { return context.node.self.name; }
   // Returns whether this incarnation is a member of the active epoch.
   bool is_member() const;
+  // Returns the value for ReplicateRequest::silence_timeout.
+  Duration get_announced_silence_timeout() const { return context.announced_silence_timeout + 2 * min_entry_gap; }
   // Commits the log of `epoch` through `commit_index`, and records progress if that is news.
   void advance_commit_index(Epoch epoch, LogIndex commit_index);
 
@@ -157,6 +159,7 @@ struct ReplicaState {
   LogIndex durable_index = 0;
   LogIndex catch_up_index = 0;  // Entries through it are committed, and are copied from peers if they are missing.
   std::optional<MonotonicTime> last_commit_time;
+  Duration min_entry_gap{};           // After the last entry that this keeper has created as a leader.
   MonotonicTime epoch_adoption_time;  // When this replica learned of the active epoch.
 };
 

@@ -56,10 +56,11 @@ struct ReplicaStatus {
   Duration follower_latency{};       // The highest in the partitions that the keeper leads, or zero.
   bool is_unreachable = false;       // New connections to the keeper fail.
   Duration link_delay{};             // See LinkMonitor.
+  bool is_reserve_low = false;       // See DiskReserve::is_low.
 
   STORYLOG_FIELDS((1, incarnation), (2, disk), (3, revision), (4, is_stopping), (5, sync_delay), (6, durable_index),
                   (7, cluster_time), (8, peak_sync_duration), (9, resource_level), (10, declines_leadership),
-                  (11, follower_latency), (115, is_unreachable), (185, link_delay))
+                  (11, follower_latency), (115, is_unreachable), (185, link_delay), (186, is_reserve_low))
 };
 
 // Sends entries to a member. The reply means that the member has synced the epoch's log through the last of them.

@@ -69,7 +69,7 @@ Duration FailureDetector::get_commit_timeout() const {
   const std::vector<EpochMember>& members = get_active_epoch(state_.key.get_record()).members;
   Duration announced_timeout = has_active_link() ? link_->silence_timeout : 0ns;
   if (!members.empty() && members.front().incarnation == context.node.self.incarnation)
-    announced_timeout = context.announced_silence_timeout;
+    announced_timeout = state_.get_announced_silence_timeout();
   return std::max(context.options.failover_timeout, announced_timeout) + context.link_delay;
 }
 

@@ -10,6 +10,8 @@ namespace storylog {
 namespace {
 
 constexpr LogIndex kMaxUncommittedEntries = 16;
+// Below the commit lag of 1 s at which a partition counts as stalled.
+constexpr Duration kLowReserveEntryGap = 500ms;
 constexpr Duration kMinSlowDuration = 1s;
 constexpr Duration kMinReportedSlowDuration = 3s;
 
@@ -40,6 +42,9 @@ void Leader::append_entry(const LogEntry& entry) {
   log_end_ = entry.index;
   const EntryPacer::Instant now = read_clocks();
   pacer_.record_entry(now);
+  // The gap changes only here, so that the requests with this entry announce it.
+  state_.min_entry_gap = needs_low_reserve() ? kLowReserveEntryGap : 0ns;
+  earliest_entry_time_ = now.monotonic_time + state_.min_entry_gap;
   latencies_.record_entry(entry.index, now.monotonic_time);
   state_.store.add_entry(epoch_.number, entry);
   state_.context.wal.wait_for_sync(scope_.bind([this, index = entry.index] {
@@ -120,7 +125,16 @@ void Leader::flush_entry() {
 std::optional<MonotonicTime> Leader::get_next_entry_time() const {
   const LogIndex uncommitted_count = log_end_ - get_quorum_index();
   if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
-  return pacer_.get_due_time(uncommitted_count > 0);
+  return std::max(pacer_.get_due_time(uncommitted_count > 0), earliest_entry_time_);
+}
+
+// The partition then refuses events, and the rest of the reserve must last until the mergers' trims have committed.
+bool Leader::needs_low_reserve() const {
+  const auto is_low = [](const auto& follower) { return follower->get_status().is_reserve_low; };
+  const bool is_own_reserve_low = state_.context.disk_reserve.is_low();
+  if (!is_own_reserve_low && std::ranges::none_of(followers_, is_low)) return false;
+  const auto has_space = [&](const auto& follower) { return !is_low(follower) && !follower->has_failed(); };
+  return std::ranges::count_if(followers_, has_space) + (is_own_reserve_low ? 0 : 1) < 2;
 }
 
 void Leader::schedule_entry() {

@@ -67,6 +67,8 @@ class Leader {
   EntryPacer::Instant read_clocks() const;
   // Returns when the next entry is due, or nullopt while too many are uncommitted.
   std::optional<MonotonicTime> get_next_entry_time() const;
+  // Returns whether no entry can commit without a member whose disk reserve is low.
+  bool needs_low_reserve() const;
   void schedule_entry();
   void add_entry_if_due();
   bool must_step_down() const;
@@ -84,6 +86,7 @@ class Leader {
   EntryPacer pacer_;
   MemberLatencies latencies_;
   bool is_check_posted_ = false;
+  MonotonicTime earliest_entry_time_;
   MonotonicTime timer_deadline_;
   std::unique_ptr<Timer> entry_timer_;
   CallbackScope scope_;

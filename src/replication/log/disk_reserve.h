@@ -9,6 +9,9 @@ namespace storylog {
 struct DiskReserve {
   uint64_t used_bytes = 0;  // Zero unless the disk is nearly full.
   uint64_t free_bytes = 0;
+
+  // Returns whether over an eighth is used, which is more than a short shortage of space takes.
+  bool is_low() const { return used_bytes > free_bytes / 7; }
 };
 
 inline DiskReserve divide_disk_reserve(uint64_t reserve_bytes, uint64_t available_bytes) {

@@ -28,6 +28,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   size_t get_skip_count() const { return skip_count_; }
   bool was_readable_at(LogIndex index) const { return readable_indexes_.contains(index); }
 
+  void set_disk_reserve(DiskReserve reserve) { disk_reserve_ = reserve; }
   // Pads the entries that this keeper creates, which are then not compressed.
   void set_stolen_cpu_share(double share) { stolen_cpu_share_ = share; }
   void set_padding_bytes_per_second(size_t bytes_per_second) {
@@ -87,6 +88,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
 
   EntryContent make_loss_content() const override { return {SharedBytes(std::string("loss"))}; }
   void handle_route_change() override {}
+  DiskReserve get_disk_reserve() const override { return disk_reserve_; }
   double get_stolen_cpu_share() const override { return stolen_cpu_share_; }
 
  private:
@@ -98,6 +100,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   LogIndex snapshot_index_ = 0;
   size_t skip_count_ = 0;
   double stolen_cpu_share_ = 0;
+  DiskReserve disk_reserve_;
   size_t padding_bytes_per_second_ = 0;
   MonotonicTime last_entry_time_;
   std::set<LogIndex> readable_indexes_;
