@@ -126,6 +126,12 @@ bool ReplicaState::is_member() const {
   return member != nullptr && member->incarnation == context.node.self.incarnation;
 }
 
+Duration ReplicaState::get_unavoidable_disk_delay(const EpochRecord& epoch) const {
+  constexpr Duration kMaxDelay = 30s;
+  const Duration own_delay = epoch.members.size() > 2 ? 0ns : context.get_expected_disk_delay();
+  return std::min(std::max(peer_disk_delay, own_delay), kMaxDelay);
+}
+
 void ReplicaState::advance_commit_index(Epoch epoch, LogIndex commit_index) {
   if (commit_index <= store.get_commit_index(epoch)) return;
   store.commit_entries(epoch, commit_index);

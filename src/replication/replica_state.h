@@ -146,6 +146,8 @@ struct ReplicaState {
   bool is_member() const;
   // Returns the value for ReplicateRequest::silence_timeout.
   Duration get_announced_silence_timeout() const { return context.announced_silence_timeout + 2 * min_entry_gap; }
+  // Returns the delay of a commit in `epoch` that no change of members would avoid. Timeouts are extended by it.
+  Duration get_unavoidable_disk_delay(const EpochRecord& epoch) const;
   // Commits the log of `epoch` through `commit_index`, and records progress if that is news.
   void advance_commit_index(Epoch epoch, LogIndex commit_index);
 
@@ -160,6 +162,7 @@ struct ReplicaState {
   LogIndex catch_up_index = 0;  // Entries through it are committed, and are copied from peers if they are missing.
   std::optional<MonotonicTime> last_commit_time;
   Duration min_entry_gap{};           // After the last entry that this keeper has created as a leader.
+  Duration peer_disk_delay{};         // Of a commit, by the disk of the fastest peer that has answered.
   MonotonicTime epoch_adoption_time;  // When this replica learned of the active epoch.
 };
 

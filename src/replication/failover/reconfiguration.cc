@@ -34,7 +34,8 @@ bool confirms_leader(const ProbeReply& reply, const ReplicaState& state) {
   if (reply.has_leader) return true;
   const ReplicationContext& context = state.context;
   const Duration disk_delay =
-      std::max(context.get_expected_disk_delay(), kSyncsPerCommit * context.wal.get_sync_delay());
+      std::max({context.get_expected_disk_delay(), kSyncsPerCommit * context.wal.get_sync_delay(),
+                state.get_unavoidable_disk_delay(get_active_epoch(state.key.get_record()))});
   return reply.is_leader && state.last_commit_time &&
          context.get_monotonic_time() - *state.last_commit_time < context.options.failover_timeout + disk_delay;
 }
@@ -126,6 +127,7 @@ bool Reconfiguration::holds_last_claim() const {
 
 // Other candidates wait for the holder of a claim, so it gets more time only if the claim was slow.
 Duration Reconfiguration::get_step_timeout() const {
+  if (step_ == Step::kRecord) return kStepTimeout + state_.get_unavoidable_disk_delay(epoch_);
   const bool may_use_etcd = step_ == Step::kFence || step_ == Step::kActivate;
   if (!may_use_etcd || claim_duration_ < kSlowClaimDuration) return kStepTimeout;
   return std::max(kMinSlowStepTimeout, 3 * claim_duration_);
@@ -276,7 +278,18 @@ std::optional<std::string> Reconfiguration::find_obsolescence_cause() const {
   return std::nullopt;
 }
 
+// Only finished syncs count, so a disk that hangs extends no timeout.
+void Reconfiguration::update_peer_disk_delay() {
+  std::optional<Duration> delay;
+  for (const auto& [node, reply] : probe_.get_peers()) {
+    if (!reply || node.name == state_.get_node_name()) continue;
+    delay = std::min(delay.value_or(Duration::max()), kSyncsPerCommit * reply->status.peak_sync_duration);
+  }
+  if (delay) state_.peer_disk_delay = *delay;
+}
+
 void Reconfiguration::evaluate_probe() {
+  update_peer_disk_delay();
   if (std::optional<std::string> cause = find_obsolescence_cause()) return cancel_attempt(std::move(*cause));
   const ReplicationContext& context = state_.context;
   FenceQuorum expected_quorum(initial_version_.record);
@@ -529,7 +542,8 @@ void Reconfiguration::record_epoch() {
   });
   const PartitionRecord record = make_activating_record();
   for (const EpochMember& member : epoch_.members) {
-    state_.context.call_keeper(member.node, RecordEpochRequest{member.incarnation, record}, kStepTimeout, on_reply);
+    state_.context.call_keeper(member.node, RecordEpochRequest{member.incarnation, record}, get_step_timeout(),
+                               on_reply);
   }
 }
 

@@ -83,6 +83,7 @@ class Reconfiguration {
   void handle_confirmed_leader(const ProbeReply& reply);
   bool must_avoid_unreachable(const NodeEndpoint& node, const ReplicaStatus& status) const;
   std::optional<std::string> find_obsolescence_cause() const;
+  void update_peer_disk_delay();
   void evaluate_probe();
   size_t count_untrimmed_epochs() const;
   bool is_epoch_younger_than(Duration age) const;

@@ -65,14 +65,13 @@ void FollowerStream::send_request(const std::vector<LogEntry>& entries) {
   if (std::exchange(sent_revision_, version.revision) < version.revision) request.version = version;
   sent_index_ = entries.back().index;
   in_flight_bytes_ += batch.payloads.size();
-  state_.context.replicate_rpc.call(
-      member_.node.address, request, batch.payloads, state_.context.options.follower_timeout,
-      scope_.bind(
-          [this, last_index = sent_index_, size_bytes = batch.payloads.size()](const Result<ReplicaStatus>& status) {
-            if (!status) return handle_error(status.error());
-            in_flight_bytes_ -= size_bytes;
-            handle_acknowledgement(last_index, *status);
-          }));
+  state_.context.replicate_rpc.call(member_.node.address, request, batch.payloads, get_timeout(),
+                                    scope_.bind([this, last_index = sent_index_, size_bytes = batch.payloads.size()](
+                                                    const Result<ReplicaStatus>& status) {
+                                      if (!status) return handle_error(status.error());
+                                      in_flight_bytes_ -= size_bytes;
+                                      handle_acknowledgement(last_index, *status);
+                                    }));
 }
 
 void FollowerStream::handle_acknowledgement(LogIndex last_index, const ReplicaStatus& status) {
@@ -88,6 +87,7 @@ void FollowerStream::handle_acknowledgement(LogIndex last_index, const ReplicaSt
   is_clock_ahead_ = status.cluster_time > context.node.clock.get_time() + context.node.clock.get_max_offset();
   if (status.revision > state_.key.get_version().revision) state_.key.invalidate_version();
   status_ = status;
+  state_.peer_disk_delay = std::min(state_.peer_disk_delay, kSyncsPerCommit * status.peak_sync_duration);
   STORYLOG_CHECK(last_index <= sent_index_, "last_index={} sent_index={}", last_index, sent_index_);
   synced_index_ = std::max(synced_index_, last_index);
   is_retrying_ = false;
@@ -115,7 +115,7 @@ bool FollowerStream::has_failed() const {
   if (has_restarted_ || status_.is_stopping) return true;
   // The pending request's timeout decides, because it excludes a slow transfer.
   if (sent_index_ > synced_index_ && !is_retrying_) return false;
-  return context.get_monotonic_time() - last_acknowledgement_time_ > context.options.follower_timeout;
+  return context.get_monotonic_time() - last_acknowledgement_time_ > get_timeout();
 }
 
 bool FollowerStream::is_leader_sync_stalled() const {

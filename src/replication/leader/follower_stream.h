@@ -38,6 +38,9 @@ class FollowerStream {
   bool is_clock_ahead() const { return is_clock_ahead_; }
 
  private:
+  Duration get_timeout() const {
+    return state_.context.options.follower_timeout + state_.get_unavoidable_disk_delay(epoch_);
+  }
   void handle_entries(const Result<std::vector<LogEntry>>& entries);
   void send_request(const std::vector<LogEntry>& entries);
   void handle_acknowledgement(LogIndex last_index, const ReplicaStatus& status);

@@ -2,6 +2,8 @@
 #include "replication/log/entry_store.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+#include <malloc.h>
 
 #include "core/hash.h"
 #include "simulator/simulator.h"
@@ -87,6 +89,16 @@ TEST_F(EntryStoreTest, CompactedFileTakesOverTheTrimRecord) {
   EXPECT_FALSE(store_->has_trim_record_in_shared_file());
   EXPECT_THAT(recover_payloads(), ElementsAre("copy"));
   EXPECT_EQ(store_->get_trim_index(), 2);
+}
+
+// No memory budget counts them, and one unpublished event keeps all later entries.
+TEST_F(EntryStoreTest, KnownIssueEmptyEntriesTakeUnder32BytesOfMemoryEach) {
+  constexpr size_t kEntryCount = 100'000;
+  const size_t initial_bytes = ::mallinfo2().uordblks;
+  for (LogIndex index = 3; index < 3 + kEntryCount; ++index) store_->recover_record({.index = index}, {}, "");
+  const size_t entry_bytes = (::mallinfo2().uordblks - initial_bytes) / kEntryCount;
+  if (entry_bytes == 0) GTEST_SKIP() << "a sanitizer has replaced the allocator";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(entry_bytes, 32), "entry_bytes");
 }
 
 TEST_F(EntryStoreTest, FullDiskKeepsTheOriginals) {
