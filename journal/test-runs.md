@@ -278,6 +278,6 @@ Three failed.
 |---|---|---|
 | 6001519 on 1bce5ed6 | The checker did not accept `CHRONICLE/` in `skipped_stories` for a retired story | The checker was corrected |
 | 6002980 on 1f035fac | CPU time limit. After each page, a merger summed the queued reads of all idle scans | Fixed, but the seed still needs 95-114 of its 120 s |
-| 6100019 on 197bdd69 | One call won two generations. Its first attempt won a lease of 1 ms, a failover lost the reply, another call took over, and the retry won the third generation, which the call returned | **The checker was wrong,** and has accepted such a retry after a failover since 0.6.0. Each generation had one winner, after the previous lease's end, so the promise holds. `LeaseChecker` assumes that a call wins only the generation that it returns. That analysis is not reviewed |
+| 6100019 on 197bdd69 | One call won two generations. Its first attempt won a lease of 1 ms, a failover lost the reply, another call took over, and the retry won the third generation, which the call returned | **The checker was wrong,** and has accepted such a retry after a failover since 0.6.0. Each generation had one winner, after the previous lease's end, so the promise holds. `LeaseChecker` had assumed that a call wins only the generation that it returns. A [second reader](changed-tests-0.6.0.md) agrees |
 
 The demo, and installations of the Python 3.12 package and the C++ client from a git URL, passed on 9d7725d9.

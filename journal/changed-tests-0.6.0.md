@@ -1,0 +1,57 @@
+# Tests that changed for 0.6.0
+
+A second reader, a model that wrote none of these changes, compared each altered or deleted line of `tests`, `Makefile`, `.ci` and `bench` between 74f7a714 (0.5.0) and c7a03f74.
+The review was by reading only: it built nothing and ran no test or mutation. Tests that were only added, or only gained assertions, are not listed.
+
+"Corrected" means that the old test asserted a bug, and that the new one is as strict about the right behaviour.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LeaseChecker`, winners and event counts | A take that asked several leaders may explain an earlier generation, and one event for each leader | Corrected. Each generation still needs one winner, with the call's unique payload, and `check_takeover` still requires the end of the earlier lease |
+| `LeaseChecker`, checkpoints | A checkpoint that starts a lease is not counted if its claim has a renewal call | **Less strict.** The exception is needed for delayed renewals, but has no bound on number, time or generation |
+| `FaultInjector`, `Simulation`, `ClusterOperator` | One more fault, checks of the disks, and a last phase | Stricter. A seed now has another schedule than in 0.5.0 |
+| `ClaimExpiryTest.RefusesALeaseThatOutlastsTheRetention` | The held lease is renewed after a shorter retention, and a longer one is refused | Corrected |
+| `ClaimMigrationTest.EveryClaimKeepsItsState` | A migrated result is in the event with the finish id | Corrected |
+| `LeaseRenewerTest.DoesNotCountAnOutageTowardsALaterRefusal` | A deletion causes the refusal, instead of a shorter retention | As strict about the outage. **Less coverage:** no refusal ends any more |
+| `ClaimTableTest.ReleasedClaimStaysHeldUntilItsFence` | The former holder is refused after the next take, instead of after the fence | Corrected |
+| `CachedLossTest`, the cases of a missed loss, one of them moved from `SummaryTest` | The cut follows the catalog's update, and the command must fail and name the merger | As strict. An earlier cut now prevents the abandonment, which other cases assert |
+| `CachedLossTest.TheCommandOutlastsTheLeaseOfAMergerThatWasJustCutOff` | Deleted | Justified: the command no longer succeeds with such a merger |
+| `CachedLossTest`, two expected failures | They require the refusal, and no stale answer after a success | Corrected. The coordinator's case lacks its last step, `DATA_LOSS` after the cut has ended |
+| `CachedLossTest.MergerContinuesNoScanAfterAnAcceptedLoss` | The cut follows a successful command | **Less strict.** No test has the read-ahead of a merger that missed the loss, which a failed command can still cause |
+| `AbandonedIdTest.RetriedReadByIdListsTheLostRangeWithoutEtcd` | The cut follows the catalog's update, and the request must fail | As strict |
+| `MergerMachineReboot` | Requires no file before each power loss, and deletes those that the loss brings back | The assertions are as strict, but **the fault is milder:** no merger restarts with such a file |
+| `ExpiredResumptionTest.KnownIssueSkipsExpiredEventsIfOnlyAKeeperConfirmedTheLayouts` | One more read precedes the control | As strict. The cursor under test is taken before it |
+| `ZoneChecksTest.RefusesADrainThatLeavesTheKeepersInOneZone` | The refusal remains after a zone's removal | Corrected. The old case has its own test |
+| `test_status_reports_labels_that_promise_too_much` | Expects `process` | Corrected |
+| `test_a_spool_on_a_full_disk_drains_past_refused_events` | The second flush may have any exit status | **Less strict.** It should require status 1, with `DATA_LOSS` for the earlier refusals as the only error |
+| The fault tests' recorder | Takes the writer's failures before each append | As strict. The callbacks still record every result, and the workload would otherwise stop at the first timeout |
+| `SpoolBufferTest`, two tests of pauses | They pause the spool's loop, which has the timers | As strict, with the same durations and counts |
+| `SpoolFaultTest` | A power loss gives the header a new inode | As strict for a power loss. A header that is rolled back in place without a reboot is no longer covered, and is no longer safe |
+| `AllEventsOfAKilledWriterMayHaveBeenSent` | Split by whether the header can be outdated | Corrected. The second test keeps the old assertions |
+| `test_a_spool_does_not_store_an_expired_event_again` | Waits until the attempt is recorded | As strict. It now ensures its precondition |
+| `test_a_full_spool_refuses_events_after_the_timeout`, `test_a_failed_disk_write_refuses_only_its_event` | `failed_events` must be empty | Corrected |
+| `test_equal_records_are_stored_unless_their_requests_are_equal` | The repetition must have a warning | As strict |
+| `test_bad_record_is_rejected_alone` | Two cases with implausible times are deleted | Corrected. A new test requires that such records are stored |
+| `test_every_interface_and_tier_gives_the_same_rows`, `PayloadScanner.ReadsWhatPythonAndEditorsWrite` | `last` is null after a number that is not finite | As strict about the new definition |
+| `parse_server_sent_events` | Skips messages without data | As strict. The standard dispatches no such message |
+| `BackupTest.LatestNeverSelectsAmongTheBackupsOfOtherClusters`, `BackupContentTest` | New argument types, and one id for each segment | As strict |
+| `ArchiveOfANewDeploymentIsReplacedOnRequest`, `RestoreMakesTheArchiveEqualToTheBackup` | Real keys replace invented ones, which now count as another tool's | Corrected, with the same assertions |
+| `tests/upgrade`, `tests/fault/rolling_upgrade.py`, `logged_version_test.cc` | Version numbers are one higher | As strict |
+| `test_upgrade_rollback_and_finalization_fail_no_append_and_lose_no_lease` | The leases are held by a subprocess, and two of the four writers have a spool | As strict: same faults, timeouts and assertions, and the subprocess must exit with 0 |
+| `tests/mutation/bugs.toml` | Ten entries follow the new source lines | Each still removes the same protection. None was run by its author |
+| `field_numbers_test.cc`, `struct_samples.txt`, `message_fuzzer.cc` | New fields; the fuzzer encodes without the version gate | As strict. No number is reused |
+| `wal_test.cc`, `logged_trim_points_test.cc`, fixtures and fakes | Signatures, and options that are off by default | As strict |
+| `Makefile`, `.ci/phases.mk`, `bench/peers` | The previous release is built; one more source file | Stricter. The upgrade from 0.5.0 is skipped in a clone without that commit |
+
+## Arguments
+
+**[A corrupt copy with a healthy status](bugs/single-machine-tolerates-machine.md) has no fix: agreed.** Only a read finds silent corruption, and a byte can change after any read.
+The bound on the delay is narrower than that file says. Merged files are read hourly. A pass over the archive is limited to 20 segments a second for each merger, whatever
+`tiers.scrub_interval` is. A running keeper does not scrub its log, which matters while it cannot trim.
+
+**The [script of the revived pack](bugs/rebuilt-manifest-revives-given-up-pack.md) cannot set itself up, and its copy is as strict: agreed.** The script damages only an id section, and
+requires a lost range, but such a pack is now repaired. The copy differs in the damaged byte, and in restoring the pack after the command. Its preconditions and its check are the same.
+An intact pack is the harder case, because no checksum keeps the rebuild from selecting it.
+
+**[A restore with clocks behind](bugs/restore-refills-complete-range.md) cannot be decided from its inputs: agreed.** Two histories with the same backup and the same new clocks can have closed
+different ranges. The options that it lists would each cover some cases, and none was tried.
