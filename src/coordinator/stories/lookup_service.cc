@@ -260,16 +260,21 @@ void LookupService::list_story_records(const ListStoryRecordsRequest& request,
   if (auto valid = validate_name("chronicle name", chronicle); !valid) return responder.send_error(valid.error());
   if (pending_path_read_count_ >= kMaxPathReadCount) return responder.send_error(make_overload_error());
   ++pending_path_read_count_;
-  const auto send_reply = [this, responder](Result<std::vector<StoryRecord>> records) {
+  const auto send_reply = [this, request, responder](Result<std::vector<StoryRecord>> records) {
     --pending_path_read_count_;
     if (!records) return responder.send_error(records.error());
     ListStoryRecordsReply reply{.unknown_ranges = context_.node.unknown_ranges};
+    uint64_t size_bytes = 0;
     for (StoryRecord& record : *records) {
+      // The registry's record stands for the retired stories.
+      const bool is_registry = is_registry_path(record.story.path);
+      if (is_registry ? get_retired_through(record) == Timestamp() : record.story.path <= request.start_after) continue;
+      reply.has_more = request.page_bytes > 0 && size_bytes > request.page_bytes;
+      if (reply.has_more) break;
       record.shards.clear();
       record.handoffs.clear();
-      // The registry's record stands for the retired stories.
-      if (!is_registry_path(record.story.path) || get_retired_through(record) != Timestamp())
-        reply.records.push_back(std::move(record));
+      if (!is_registry) size_bytes += serialize(record).size();
+      reply.records.push_back(std::move(record));
     }
     responder.send_reply(reply);
   };

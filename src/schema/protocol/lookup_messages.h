@@ -68,8 +68,9 @@ struct GetStoryRequest {
 struct ListStoryRecordsReply {
   std::vector<StoryRecord> records;       // Without their shards and handoffs.
   std::vector<TimeRange> unknown_ranges;  // A story that was created in one of them may have no record.
+  bool has_more = false;  // Of the paths after the last record's. Every page starts with the registry's record, if any.
 
-  STORYLOG_FIELDS((1, records), (20, unknown_ranges))
+  STORYLOG_FIELDS((1, records), (20, unknown_ranges), (21, has_more))
 };
 
 // Reads the newest record of each path in a chronicle, including those of deleted stories, from the metadata store.
@@ -78,9 +79,11 @@ struct ListStoryRecordsRequest {
   static constexpr MethodId kMethod = 84;
   using Reply = ListStoryRecordsReply;
 
-  std::string path;  // Of the registry story: "CHRONICLE/".
+  std::string path;         // Of the registry story: "CHRONICLE/".
+  std::string start_after;  // A story's path.
+  uint64_t page_bytes = 0;  // Unless it is zero, the reply ends with the first story's record that exceeds it in total.
 
-  STORYLOG_FIELDS((1, path))
+  STORYLOG_FIELDS((1, path), (2, start_after), (3, page_bytes))
 };
 
 enum class NodeState : uint8_t {

@@ -259,6 +259,26 @@ TEST_F(ChronicleTest, FollowReturnsTheEventsBelowALostRangeOfTheRegistry) {
   EXPECT_LE(follow->marks.back().complete_through, lost_range.start);
 }
 
+TEST_F(ChronicleTest, RecordsOfSeveralPagesReplaceALostRangeOfTheRegistry) {
+  model.create_story("c/a");
+  append_events(20);
+  simulator.run_for(300ms);
+  model.trim_story("c/");
+  for (FakeNode& merger : cluster.mergers) merger.error = Error{ErrorCode::kDataLoss, "the registry is lost"};
+  cluster.coordinator.server->register_handler<ListStoryRecordsRequest>(
+      [&](const ListStoryRecordsRequest& request, const Responder<ListStoryRecordsReply>& responder) {
+        EXPECT_GT(request.page_bytes, 0);
+        const bool is_first = request.start_after != "c/a";
+        responder.send_reply({.records = {{model.find_layout(is_first ? "c/a" : "c/s")->story, StoryState::kActive}},
+                              .has_more = is_first});
+      });
+
+  const auto follow = start_read(FollowOptions{}, {"c"});
+  simulator.run_for(5s);
+  ASSERT_EQ(follow->get_error_code(), std::nullopt);
+  EXPECT_EQ(follow->final_events, model.list_events("c/s"));
+}
+
 // The coordinator resolves paths but answers no refresh of a layout. The keepers confirm every layout.
 class KeeperConfirmationTest : public ReadTest {
  protected:

@@ -586,6 +586,25 @@ TEST_F(RecoveryTest, KeeperReportsNoExpiryByARetentionThatTheMirrorsMayLack) {
   EXPECT_GE(read_expiry(), end_);
 }
 
+TEST_F(RecoveryTest, CoordinatorListsTheRecordsOfAChronicleInPages) {
+  start_cluster();
+  const auto call_coordinator = [&]<typename Request>(const Request& request) {
+    return wait_for_result<typename Request::Reply>(
+        [&](auto callback) { session_->call_coordinator(request, 30s, callback); });
+  };
+  const std::vector<std::string> paths = {"paged/a", "paged/b", "paged/c"};
+  for (const std::string& path : paths) ASSERT_TRUE(call_coordinator(CreateStoryRequest{path}));
+  EXPECT_EQ(call_coordinator(ListStoryRecordsRequest{"paged/"})->records.size(), paths.size());
+  ListStoryRecordsRequest request{.path = "paged/", .page_bytes = 1};
+  for (const std::string& path : paths) {
+    const Result<ListStoryRecordsReply> page = call_coordinator(request);
+    ASSERT_EQ(page->records.size(), 1);
+    EXPECT_EQ(page->records[0].story.path, path);
+    EXPECT_EQ(page->has_more, path != paths.back());
+    request.start_after = path;
+  }
+}
+
 TEST_F(RecoveryTest, MergersDeleteTheTemporaryObjectsOfInterruptedPuts) {
   start_cluster();
   auto& objects = simulator_.get_object_store().get_objects();

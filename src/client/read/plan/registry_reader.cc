@@ -7,6 +7,7 @@
 #include "client/read/scan/event_interleaving.h"
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "core/names.h"
 #include "schema/protocol/membership_messages.h"
 
 namespace storylog {
@@ -14,6 +15,7 @@ namespace {
 
 // The confirmed time advances about once a second.
 constexpr Duration kAbsencePollInterval = 250ms;
+constexpr uint64_t kRecordPageBytes = kMaxMessageBytes / 2;
 
 // Returns the first end of a lost range in (frontier, max_end] that has a retirement bound, or else `max_end`. No
 // record replaces the later entries of retired stories, so those are read if possible.
@@ -93,27 +95,44 @@ void RegistryReader::rewind_registry() {
 
 void RegistryReader::open_registry(Timestamp start) {
   registry_ = std::make_unique<StoryReader>(context_, registry_layout_, StoryRole::kRegistry, 0, StoryPosition{start});
-  registry_->set_loss_handler(std::bind_front(&RegistryReader::replace_lost_range, this));
+  registry_->set_loss_handler(
+      [this](Timestamp max_end) { request_records(max_end, std::make_shared<std::vector<StoryRecord>>()); });
 }
 
 // The entries below `max_end` were committed before the request, and their records before the entries.
-void RegistryReader::replace_lost_range(Timestamp max_end) {
-  const auto on_reply = [this, max_end](const Result<ListStoryRecordsReply>& reply) {
+void RegistryReader::request_records(Timestamp max_end, const std::shared_ptr<std::vector<StoryRecord>>& records) {
+  const auto on_reply = [this, max_end, records](Result<ListStoryRecordsReply> reply) {
     if (!reply) return context_.fail_read(reply.error());
-    const Timestamp frontier = registry_->get_frontier().timestamp;
-    const Timestamp lost_through = find_replaced_end(*reply, frontier, max_end);
-    for (const TimeRange& range : reply->unknown_ranges) {
-      if (range.start < lost_through)
-        context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
+    // Only the last page's registry record covers the stories that were retired between the pages.
+    for (StoryRecord& record : reply->records) {
+      if (!is_registry_path(record.story.path)) {
+        records->push_back(std::move(record));
+      } else if (!reply->has_more) {
+        records->insert(records->begin(), std::move(record));
+      }
     }
-    apply_entries();
-    members_.apply_records(*reply, frontier, lost_through);
-    has_skipped_entries_ = true;
-    open_registry(lost_through);
-    context_.schedule_update();
+    if (reply->has_more) return request_records(max_end, records);
+    reply->records = std::move(*records);
+    replace_lost_range(max_end, *reply);
   };
-  context_.get_session().call_coordinator(ListStoryRecordsRequest{registry_layout_.story.path},
-                                          context_.get_parameters().timeout, scope_.bind(on_reply));
+  const ListStoryRecordsRequest request{.path = registry_layout_.story.path,
+                                        .start_after = records->empty() ? "" : records->back().story.path,
+                                        .page_bytes = kRecordPageBytes};
+  context_.get_session().call_coordinator(request, context_.get_parameters().timeout, scope_.bind(on_reply));
+}
+
+void RegistryReader::replace_lost_range(Timestamp max_end, const ListStoryRecordsReply& reply) {
+  const Timestamp frontier = registry_->get_frontier().timestamp;
+  const Timestamp lost_through = find_replaced_end(reply, frontier, max_end);
+  for (const TimeRange& range : reply.unknown_ranges) {
+    if (range.start < lost_through)
+      context_.report_lost_range(registry_layout_.story.path, {std::max(range.start, frontier), range.end});
+  }
+  apply_entries();
+  members_.apply_records(reply, frontier, lost_through);
+  has_skipped_entries_ = true;
+  open_registry(lost_through);
+  context_.schedule_update();
 }
 
 void RegistryReader::advance_registry() {

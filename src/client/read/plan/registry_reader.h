@@ -37,7 +37,9 @@ class RegistryReader {
   // Applies all entries again.
   void rewind_registry();
   void open_registry(Timestamp start);
-  void replace_lost_range(Timestamp max_end);
+  // `records` are those of the earlier pages.
+  void request_records(Timestamp max_end, const std::shared_ptr<std::vector<StoryRecord>>& records);
+  void replace_lost_range(Timestamp max_end, const ListStoryRecordsReply& reply);
   void apply_entries();
   void cache_final_entries();
   void request_layout(StoryId story);
