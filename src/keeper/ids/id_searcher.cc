@@ -82,12 +82,15 @@ void IdSearcher::start_search(const SliceSearchPointer& slice_search) {
   slice_search->deadline = now + kIdRequestTimeout;
   slice_search->starts_at_second_holder =
       ranking.size() > 1 && slow_mergers_.get_rank(ranking[1].name, now) < slow_mergers_.get_rank(ranking[0].name, now);
+  slice_search->has_absent_holder =
+      ranking.size() > kIdHolderCount && mergers_.has_absent_holder(slice_search->search.slice);
   if (needs_event_read(slice_search->search) || mergers_.needs_relay()) slice_search->max_attempt_count = 0;
   start_next_attempt(slice_search);
 }
 
 void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
   if (!slice_search->callback || slice_search->state != SliceSearch::State::kSent) return;
+  detect_missing_holders(*slice_search);
   const size_t index = slice_search->attempt_count;
   const size_t merger_count = slice_search->ranking->size();
   const size_t holder_count = std::min(kIdHolderCount, merger_count);
@@ -106,6 +109,14 @@ void IdSearcher::start_next_attempt(const SliceSearchPointer& slice_search) {
   }
   slice_search->state = SliceSearch::State::kQueued;
   if (queue_attempt(slice_search, rank) && index == 0 && merger_count > 1) queue_attempt(slice_search, 1 - rank);
+}
+
+// The merger that has an absent holder's rank may share a zone with the other holder.
+void IdSearcher::detect_missing_holders(SliceSearch& slice_search) const {
+  const std::vector<NodeEndpoint>& ranking = *slice_search.ranking;
+  if (slice_search.has_absent_holder && slice_search.max_attempt_count > 0 && is_silent(ranking[0]) &&
+      is_silent(ranking[1]))
+    slice_search.max_attempt_count = SIZE_MAX;
 }
 
 bool IdSearcher::is_silent(const NodeEndpoint& merger) const {
@@ -236,6 +247,7 @@ void IdSearcher::handle_silence(MergerQueue& queue, const Batch& overdue_batch) 
   for (const auto& group : overdue_batch) searches.insert(searches.end(), group.begin(), group.end());
   for (const auto& [story, story_queue] : queue.stories) {
     for (const auto& [slice_search, attempt_index] : story_queue.attempts) {
+      detect_missing_holders(*slice_search);
       if (!slice_search->has_incomplete_holder() || attempt_index != slice_search->attempt_count) continue;
       slice_search->skip_attempt();
       searches.push_back(slice_search);

@@ -35,8 +35,9 @@ class IdSearcher {
     Callback<IdSearchResult> callback;  // Empty once it has run.
     MergerCaller::Ranking ranking;
     bool starts_at_second_holder = false;
-    MonotonicTime deadline;    // It is not sent later.
-    size_t attempt_count = 0;  // Of the FindIdsRequests that were sent.
+    bool has_absent_holder = false;  // And `ranking` has further mergers.
+    MonotonicTime deadline;          // It is not sent later.
+    size_t attempt_count = 0;        // Of the FindIdsRequests that were sent.
     size_t max_attempt_count = kIdHolderCount;
     size_t pending_attempt_count = 0;
     std::string reader_name;          // Of a merger that has replied with kNeedsRead.
@@ -79,6 +80,8 @@ class IdSearcher {
 
   void start_search(const SliceSearchPointer& slice_search);
   void start_next_attempt(const SliceSearchPointer& slice_search);
+  // Treats an absent holder like one that lacks the index, once the first two mergers are silent.
+  void detect_missing_holders(SliceSearch& slice_search) const;
   bool is_silent(const NodeEndpoint& merger) const;
   void send_read(const SliceSearchPointer& slice_search);
   // Returns whether the attempt must wait for a reply of the merger.

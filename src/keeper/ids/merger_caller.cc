@@ -1,5 +1,7 @@
 #include "keeper/ids/merger_caller.h"
 
+#include <span>
+
 #include "metadata/merger_ranking.h"
 #include "runtime/concurrent_loop.h"
 
@@ -16,12 +18,25 @@ bool has_live_merger(const std::vector<NodeStatus>& mergers) {
   return std::ranges::any_of(mergers, &NodeStatus::is_live);
 }
 
+bool are_holders_live(IdSlice slice, const std::vector<NodeStatus>& mergers, const std::vector<NodeEndpoint>& ranking) {
+  if (std::ranges::all_of(mergers, &NodeStatus::is_live)) return true;
+  std::vector<NodeStatus> all_live = mergers;
+  for (NodeStatus& merger : all_live) merger.is_live = true;
+  const std::vector<NodeEndpoint> full_ranking = rank_id_holders(slice, all_live);
+  const size_t count = std::min(kIdHolderCount, full_ranking.size());
+  return ranking.size() >= count &&
+         std::ranges::equal(std::span(full_ranking).first(count), std::span(ranking).first(count), {},
+                            &NodeEndpoint::name, &NodeEndpoint::name);
+}
+
 }  // namespace
 
 MergerCaller::Ranking MergerCaller::get_ranking(IdSlice slice) {
   refresh_outdated_mergers();
   Ranking& ranking = rankings_[slice];
-  if (!ranking) ranking = std::make_shared<std::vector<NodeEndpoint>>(rank_id_holders(slice, mergers_));
+  if (ranking) return ranking;
+  ranking = std::make_shared<std::vector<NodeEndpoint>>(rank_id_holders(slice, mergers_));
+  if (!are_holders_live(slice, mergers_, *ranking)) slices_with_absent_holder_.insert(slice);
   return ranking;
 }
 
@@ -66,6 +81,7 @@ void MergerCaller::refresh_mergers(Callback<void> callback) {
       if (reply && !is_ignored) mergers_ = std::move(reply->mergers);
       next_refresh_time_ = get_time() + (is_ignored || !has_live_merger(mergers_) ? kProbeInterval : kRefreshInterval);
       rankings_.clear();
+      slices_with_absent_holder_.clear();
       on_done({});
     };
     session_.list_mergers(kRefreshTimeout, scope_.bind(on_reply));

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <set>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -23,6 +24,8 @@ class MergerCaller {
 
   // Returns the result of rank_id_holders, which is empty until a coordinator has listed the mergers.
   Ranking get_ranking(IdSlice slice);
+  // Returns whether the result of the preceding get_ranking lacks a holder, because that is not listed as live.
+  bool has_absent_holder(IdSlice slice) const { return slices_with_absent_holder_.contains(slice); }
   // Asks a coordinator for the mergers. `callback` may be empty.
   void refresh_mergers(Callback<void> callback);
   void refresh_outdated_mergers() {
@@ -63,7 +66,9 @@ class MergerCaller {
 
   Session& session_;
   std::vector<NodeStatus> mergers_;
-  std::map<IdSlice, Ranking> rankings_;  // A cache for `mergers_`.
+  // Caches for `mergers_`.
+  std::map<IdSlice, Ranking> rankings_;
+  std::set<IdSlice> slices_with_absent_holder_;
   NodeHealth health_;
   bool is_probing_ = false;
   bool needs_relay_ = false;
