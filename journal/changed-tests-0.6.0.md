@@ -1,6 +1,6 @@
 # Tests that changed for 0.6.0
 
-A second reader, a model that wrote none of these changes, compared each altered or deleted line of `tests`, `Makefile`, `.ci` and `bench` between 74f7a714 (0.5.0) and c7a03f74.
+A second reader, a model that wrote none of these changes, compared each altered or deleted line of `tests`, `Makefile`, `.ci` and `bench` between 74f7a714 (0.5.0) and c979bbc7.
 The review was by reading only: it built nothing and ran no test or mutation. Tests that were only added, or only gained assertions, are not listed.
 
 "Corrected" means that the old test asserted a bug, and that the new one is as strict about the right behaviour.
