@@ -19,6 +19,9 @@ killed `timeout`, and so did a `SIGHUP` under `nohup`. Parents now come first, a
 A fourth was that `run -- setsid --fork JOB` killed the job and finished its claim, which dropped a run that 0.5.0 completed. After a success, other sessions are now left alone, unless the finish
 fails. Waiting for them would hang on any daemon that the command has started, and a finished claim has no successor that they could run beside.
 
+A second reviewer showed that this was incomplete. A job in another group of the same session (`timeout 1h JOB &`, `set -m`) was still ended, and a kill pipe fired at the exit of `run` if the command
+itself had called `setsid`. After a success, `run` now ends only the group in which the command started, as 0.5.0 did, and disarms both pipes once the claim is finished.
+
 **Cost.** `run` needs `/proc`, and stores one more renewal before the start. The command inherits two descriptors from 100 on. A process that the command leaves
 behind delays the finish by up to `--kill-after`. If `run` and its watchdog both get `SIGKILL`, a process outside the command's group survives.
 

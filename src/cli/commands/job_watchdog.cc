@@ -118,6 +118,10 @@ bool reap_children(int socket, WatchdogReport& report) {
 
 }  // namespace
 
+void disarm_kill_pipes(const KillPipes& kill_pipes) {
+  for (const int descriptor : kill_pipes) ::fcntl(descriptor, F_SETFL, 0);
+}
+
 int wait_for_signal(int signal_descriptor, int socket, bool is_polling) {
   std::array<pollfd, 2> descriptors = {{{signal_descriptor, POLLIN, 0}, {socket, POLLIN, 0}}};
   ::poll(descriptors.data(), descriptors.size(), is_polling ? kPollIntervalMilliseconds : -1);

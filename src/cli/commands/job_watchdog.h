@@ -36,6 +36,9 @@ struct WatchdogReport {
 // The read ends of two pipes, whose write ends only `run` and the watchdog hold.
 using KillPipes = std::array<int, 2>;
 
+// Lets the command's process groups survive the exit of both `run` and the watchdog.
+void disarm_kill_pipes(const KillPipes& kill_pipes);
+
 // Requires a newly forked process that has had no other thread.
 [[noreturn]] void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes);
 

@@ -113,8 +113,8 @@ std::vector<ProcessTree::Member> ProcessTree::list_members() const {
       member.process_id = process_ids[depth];
       member.group_id = group_ids[depth];
     }
-    if (excludes_other_sessions_ && ::getsid(member.process_id) != ::getsid(0)) continue;
     parents.push_back(name);
+    if (member_group_ && member.group_id != *member_group_) continue;
     if (member.process_id > 0 && member.process_id != watchdog_id_) members.push_back(member);
   }
   return members;

@@ -22,8 +22,8 @@ class ProcessTree {
 
   // Spares a child that blocks all signals from SIGSTOP and SIGKILL. Its descendants remain members.
   void set_watchdog(pid_t process_id) { watchdog_id_ = process_id; }
-  // From now on, the processes in other sessions and their descendants are no members.
-  void exclude_other_sessions() { excludes_other_sessions_ = true; }
+  // From now on, only the descendants in `group_id` are members.
+  void restrict_to_group(pid_t group_id) { member_group_ = group_id; }
   // `signal` is one that can be caught. Also continues the stopped members, because they would not handle it.
   void send_signal(int signal);
   // Signals the members of `group_id`, except the parents that it would kill, such as `timeout` or a shell. If that
@@ -57,7 +57,7 @@ class ProcessTree {
   Duration kill_delay_;
   pid_t protected_group_;
   pid_t watchdog_id_ = 0;
-  bool excludes_other_sessions_ = false;
+  std::optional<pid_t> member_group_;
   std::set<pid_t> foreign_children_;  // By their names in /proc.
   std::optional<Clock::time_point> sigterm_time_;
   std::optional<Clock::time_point> termination_time_;

@@ -65,16 +65,18 @@ Result<void> SupervisedCommand::start_watchdog(const JobOptions& options) {
     return make_start_error(program_, errno);
   watchdog_id_ = ::fork();
   if (watchdog_id_ < 0) return make_start_error(program_, errno);
+  kill_pipes_ = {pipes[0][0], pipes[1][0]};
   if (watchdog_id_ == 0) {
     ::close(sockets[0]);
-    run_watchdog(options, sockets[1], {pipes[0][0], pipes[1][0]});
+    run_watchdog(options, sockets[1], kill_pipes_);
   }
-  for (const int descriptor : {sockets[1], pipes[0][0], pipes[1][0]}) ::close(descriptor);
+  ::close(sockets[1]);
+  group_id_ = watchdog_id_;
   tree_->set_watchdog(watchdog_id_);
   socket_ = sockets[0];
   const sigset_t awaited_signals = make_awaited_set();
   signal_descriptor_ = ::signalfd(-1, &awaited_signals, SFD_CLOEXEC | SFD_NONBLOCK);
-  descriptors_ = {socket_, pipes[0][1], pipes[1][1], signal_descriptor_};
+  descriptors_ = {socket_, pipes[0][0], pipes[1][0], pipes[0][1], pipes[1][1], signal_descriptor_};
   if (signal_descriptor_ < 0) return make_start_error(program_, errno);
   const sigset_t stop_signal = make_signal_set({kStopSignal});
   ::pthread_sigmask(SIG_BLOCK, &stop_signal, nullptr);
@@ -113,21 +115,26 @@ void SupervisedCommand::unblock_signals() {
 
 CommandExit SupervisedCommand::wait_for_exit() {
   ProcessTree& tree = tree_.value();
+  bool is_restricted = false;
   while (true) {
     const int signal = wait_for_signal(signal_descriptor_, exit_ ? -1 : socket_, tree.is_terminating());
     handle_signal(signal);
     // All pending signals are handled before the exit that they may have caused.
     if (signal == 0 && !exit_) receive_exit();
     reap_children();
-    const bool is_success = exit_ && exit_->is_success();
-    if (is_success) tree.exclude_other_sessions();
-    if (exit_ && (watchdog_id_ == 0 || is_success) && tree.is_empty()) return *exit_;
+    // A command that exits with status 0 after the loss of its lease has detached nothing.
+    if (exit_ && exit_->is_success() && !tree.is_terminating()) {
+      tree.restrict_to_group(group_id_);
+      is_restricted = true;
+    }
+    if (exit_ && (watchdog_id_ == 0 || is_restricted) && tree.is_empty()) return *exit_;
     if (exit_ || is_stop_requested) tree.begin_termination();
     tree.kill_overdue_members();
   }
 }
 
 void SupervisedCommand::detach_remaining_processes() const {
+  disarm_kill_pipes(kill_pipes_);
   if (watchdog_id_ > 0) ::kill(watchdog_id_, SIGKILL);
 }
 

@@ -37,8 +37,8 @@ class SupervisedCommand {
   // Makes wait_for_exit end the job. Thread-safe. Requires that the watchdog has started.
   static void request_stop();
   // Forwards this process's terminating and user-defined signals until no process of the job is left. SIGTSTP stops
-  // the job for as long as this process. After a success, the processes in other sessions are left running until the
-  // destruction, since the command may have detached its work.
+  // the job for as long as this process. After a success, the processes that have left the command's first group run
+  // until the destruction, since the command may have detached its work.
   CommandExit wait_for_exit();
   // Lets those processes outlive this one.
   void detach_remaining_processes() const;
@@ -56,10 +56,12 @@ class SupervisedCommand {
   std::string program_;
   Duration kill_delay_{};
   std::optional<ProcessTree> tree_;
-  pid_t watchdog_id_ = 0;  // Until it is reaped. Also the id of the command's first process group.
+  pid_t watchdog_id_ = 0;  // Until it is reaped.
+  pid_t group_id_ = 0;     // Of the watchdog's process group, in which the command starts.
   pid_t command_id_ = 0;
   int socket_ = -1;
   int signal_descriptor_ = -1;
+  KillPipes kill_pipes_{};
   std::vector<int> descriptors_;
   std::optional<int> interrupting_signal_;
   // The last terminating signal that this process was started to ignore, as in the background of a script, and its

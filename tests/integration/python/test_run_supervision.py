@@ -122,7 +122,7 @@ def test_process_that_outlasts_the_delay_is_killed(story, start_job, cause):
     wait_until(lambda: read_state(worker_id) == "Z")
 
 
-@pytest.mark.parametrize(("wrapper", "status"), [("timeout 1h", 0), ("setsid", 1)])
+@pytest.mark.parametrize(("wrapper", "status"), [("nohup", 0), ("timeout 1h", 1), ("setsid", 1)])
 def test_claim_ends_after_the_processes_that_the_command_leaves(story, start_job, exit_path, tmp_path, wrapper, status):
     script = f'{wrapper} "$@" & while [ ! -e {tmp_path}/done ]; do sleep 0.01; done; exit {status}'
     job, _ = start_job(["sh", "-c", script, "sh"])
@@ -138,9 +138,22 @@ def test_claim_ends_after_the_processes_that_the_command_leaves(story, start_job
 
 
 @pytest.mark.parametrize("finishes_itself", [False, True])
-def test_successful_command_may_detach_its_work(story, start_job, exit_path, tmp_path, finishes_itself):
-    script = f'setsid --fork "$@"; while [ ! -e {tmp_path}/done ]; do sleep 0.01; done'
-    job, worker_id = start_job(["sh", "-c", script, "sh"])
+@pytest.mark.parametrize(
+    ("wrapper", "launch"),
+    [
+        ([], 'setsid "$@"'),
+        ([], 'timeout 1h "$@"'),
+        ([], 'set -m; "$@"'),
+        (["setsid"], '"$@"'),
+        (["timeout", "1h"], '"$@"'),
+    ],
+    ids=["child_session", "child_timeout", "job_control", "command_session", "command_timeout"],
+)
+def test_successful_command_may_detach_its_work(
+    story, start_job, exit_path, tmp_path, finishes_itself, wrapper, launch
+):
+    script = f"{launch} & set +m; while [ ! -e {tmp_path}/done ]; do sleep 0.01; done"
+    job, worker_id = start_job([*wrapper, "bash", "-c", script, "bash"], kill_after="1s")
     if finishes_itself:
         [claim] = story.list_claims()
         story.finish_claim("launch", claim.owner, claim.generation)
@@ -150,6 +163,14 @@ def test_successful_command_may_detach_its_work(story, start_job, exit_path, tmp
     os.kill(worker_id, signal.SIGTERM)
     exit_path.touch()
     assert sorted(job.stdout.read().split()) == ["checkpoint", "saved", "terminated"]
+
+
+def test_command_that_exits_with_0_after_a_takeover_detaches_nothing(story, start_job):
+    script = 'trap "exit 0" TERM; timeout 1h "$@" & wait'
+    job, worker_id = start_job(["sh", "-c", script, "sh"], kill_after="100ms", lease="1s")
+    take_over(story, job)
+    assert job.wait() == 4
+    wait_until(lambda: read_state(worker_id) == "Z")
 
 
 def test_watchdog_does_not_have_the_name_of_run(start_job):
