@@ -14,6 +14,8 @@ constexpr size_t kStepBytes = 256 * kKiB;
 // The step while the upload budget is exhausted. The results of short, invalid lines have 100 times their size.
 constexpr size_t kSmallStepBytes = kKiB;
 constexpr Duration kBudgetPollInterval = 20ms;
+// An upload that makes less progress within another's timeout counts as stalled.
+constexpr size_t kMinTurnProgressBytes = 64 * kKiB;
 // A request's body is paused while it exceeds one of these limits.
 constexpr size_t kMaxPendingBytes = 8 * kMiB;
 constexpr size_t kMaxPendingEventCount = 32768;
@@ -113,15 +115,20 @@ class AppendHandler final : public RequestHandler {
                           results_.get_buffer_bytes() + call_.response.get_queued_bytes());
   }
 
-  // Returns false while the upload waits for the budget. After `timeout_` of that, it rejects the remaining input.
+  // Returns false while the upload waits for the budget. A turn lasts for a whole gzip member, so the remaining input
+  // is rejected only once the upload that has the turn has been stalled for `timeout_`.
   bool acquire_memory() {
     if (reservation_.request_growth()) {
       budget_timer_.reset();
       return true;
     }
+    const uint64_t progress_bytes = reservation_.get_turn_progress_bytes();
+    if (!budget_timer_ || progress_bytes - observed_progress_bytes_ >= kMinTurnProgressBytes) {
+      observed_progress_bytes_ = progress_bytes;
+      budget_deadline_ = runtime_.get_monotonic_time() + timeout_;
+    }
     if (!budget_timer_) {
       results_.start_streaming();
-      budget_deadline_ = runtime_.get_monotonic_time() + timeout_;
       budget_timer_.emplace(runtime_, kBudgetPollInterval, [this] { schedule_step(); });
     } else if (runtime_.get_monotonic_time() >= budget_deadline_) {
       reject_remaining_input(make_error(ErrorCode::kOverloaded,
@@ -183,6 +190,7 @@ class AppendHandler final : public RequestHandler {
   Duration failure_age_{};                     // The time since the first failure of a chunked body.
   std::optional<PeriodicTimer> budget_timer_;  // Runs while the upload waits for the budget.
   MonotonicTime budget_deadline_;
+  uint64_t observed_progress_bytes_ = 0;  // When `budget_deadline_` was set.
   size_t pending_bytes_ = 0;
   bool has_appended_ = false;
   bool is_submitted_ = false;  // No further event will be added.

@@ -1,10 +1,13 @@
 #include "http/protocol/upload_budget.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace storylog::http {
 
 void UploadBudget::Reservation::set_size(size_t size_bytes) {
+  if (budget_.exempt_reservation_ == this)
+    budget_.turn_progress_bytes_ += std::max(size_bytes, size_bytes_) - std::min(size_bytes, size_bytes_);
   budget_.used_bytes_ += size_bytes - std::exchange(size_bytes_, size_bytes);
   const bool is_small = size_bytes_ <= kSmallReservationBytes;
   if (!is_budget_exhausted() || (is_small && budget_.exempt_reservation_ == this)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "core/units.h"
 
@@ -28,6 +29,9 @@ class UploadBudget {
     bool request_growth();
     // Returns whether it may not grow much beyond kSmallReservationBytes at present.
     bool is_limited() const { return is_budget_exhausted() && budget_.exempt_reservation_ != this; }
+    // Returns the sum of the size changes that reservations have made during their turns. It stays constant while the
+    // connection that has the turn is stalled.
+    uint64_t get_turn_progress_bytes() const { return budget_.turn_progress_bytes_; }
 
    private:
     bool is_budget_exhausted() const { return budget_.used_bytes_ > kCapacityBytes; }
@@ -38,6 +42,7 @@ class UploadBudget {
 
  private:
   size_t used_bytes_ = 0;
+  uint64_t turn_progress_bytes_ = 0;
   const Reservation* exempt_reservation_ = nullptr;  // The large one that may exceed the capacity.
 };
 

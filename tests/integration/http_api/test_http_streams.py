@@ -192,6 +192,30 @@ def test_uploads_that_exceed_the_memory_budget_take_turns(cluster, url):
     assert replay_payloads(api, url) == ["a"] * 200
 
 
+def test_upload_waits_beyond_its_timeout_while_a_long_gzip_member_arrives(cluster, url):
+    api = HttpClient(cluster)
+    timeout_seconds = 10
+    member = memoryview(gzip.compress((b" " * 99_999 + b"\n") * 1500 + EVENT_LINE, compresslevel=0))
+    with contextlib.ExitStack() as stack:
+        *waiting_uploads, slow_upload = uploads = [
+            stack.enter_context(open_upload(api, f"{url}?timeout={timeout_seconds}s", "Content-Encoding: gzip\r\n"))
+            for _ in range(4)
+        ]
+        for upload in waiting_uploads:
+            upload.send_chunk(member[:-8])
+        slow_offsets = range(len(member) - 10_000_000, len(member), 100_000)
+        slow_upload.send_chunk(member[: slow_offsets.start])  # It exhausts the budget, and so gets the turn.
+        for upload in waiting_uploads:
+            upload.send_chunk(member[-8:])
+            upload.send_chunk(b"")
+        for offset in slow_offsets:
+            time.sleep(1.2 * timeout_seconds / len(slow_offsets))
+            slow_upload.send_chunk(member[offset : offset + slow_offsets.step])
+        slow_upload.send_chunk(b"")
+        assert [upload.read_status() for upload in uploads] == [200] * 4
+    assert replay_payloads(api, url) == ["score=1000"] * 4
+
+
 def test_idle_streams_do_not_hold_the_memory_budget(api, url):
     line = b'{"payload":"a"' + b" " * 4_000_000 + b"}\n"
     with contextlib.ExitStack() as stack:
