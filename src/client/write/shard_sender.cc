@@ -289,7 +289,7 @@ void ShardSender::handle_outcomes(BatchIterator batch, const Attempt& attempt, c
       reply.cluster_time == Timestamp() ? 0ns : session_.convert_to_cluster_time(now) - reply.cluster_time;
   congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency - std::clamp(reply_delay, 0ns, latency),
                                             reply.commit_latency, is_window_limited_);
-  if (!reply.deferral && latency < kMinSearchTimeout / 2)
+  if (!reply.deferral)
     max_searched_count_ = max_searched_count_ < kMaxLimitedSearchCount ? 2 * max_searched_count_ : SIZE_MAX;
   late_reply_count_ = tick_time && now > *tick_time + reply.tick ? late_reply_count_ + 1 : 0;
   owner_.set_tick(reply.tick);
@@ -332,7 +332,8 @@ void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, 
     queue_.fail_batch(batch, convert_rejection(rejection));
   if (rejection.reason == RejectionReason::kUnavailable) is_clock_suspect_ = true;
   // The search for an old generated id reads the story's events of its time. For a backlog that can be more than one
-  // request has time for, so the sender continues with one event, and doubles that number while the replies are fast.
+  // request has time for, so the sender continues with one event, and doubles that number after each reply. The latency
+  // is no criterion for that, because a slow link or commit would keep the number at one.
   if (rejection.reason == RejectionReason::kUnavailable && last_progress_time_ - attempt.send_time >= kMinSearchTimeout)
     max_searched_count_ = 1;
   if (rejection.reason == RejectionReason::kInvalidIdHorizon) owner_.refresh_layout();

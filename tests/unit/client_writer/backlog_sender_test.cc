@@ -163,6 +163,19 @@ TEST_F(BacklogSenderTest, StartsWithOneEventIfItsGeneratedIdIsOld) {
   EXPECT_EQ(events.size(), 2);
 }
 
+TEST_F(BacklogSenderTest, SendsLargerPartsOfABacklogEvenIfRepliesAreSlow) {
+  SpoolLog log(directory.get_path(), kStoryPath, 0);
+  LogSender log_sender(session, *sync_pool, log, *this);
+  commit_delay = 1200ms;
+  for (uint32_t index = 0; index < 200; ++index) {
+    const std::string id = format_generated_id({get_cluster_time() - 1min, WriterId{7}, index});
+    ASSERT_TRUE(log.append_event({kUnstamped, id, "", "", "payload"}));
+  }
+  log_sender.flush_events();
+  simulator.run_for(20s);
+  EXPECT_EQ(events.size(), 200);
+}
+
 TEST_F(BacklogSenderTest, KeepsAnEventWhoseIdCannotBeCheckedUntilTheLossIsRepaired) {
   SpoolLog log(directory.get_path(), kStoryPath, 0);
   LogSender log_sender(session, *sync_pool, log, *this);
