@@ -1,11 +1,13 @@
 // An operator's acceptance applies to the losses before it, and to no later one.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
 #include "client/loss_operations.h"
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
+#include "merger/files/pack_key.h"
 #include "metadata/keys.h"
 #include "schema/clock_messages.h"
 #include "schema/protocol/admin_messages.h"
@@ -652,6 +654,82 @@ TEST_F(DelayedAcceptanceTest, OneRequestDetectsTheLostFilesOfAllStories) {
   EXPECT_TRUE(!first_reply && first_reply.error().code == ErrorCode::kOperationIdConflict);
   const Result<EmptyReply> second_reply = send_request();
   EXPECT_TRUE(second_reply) << second_reply.error().message;
+}
+
+// With a slow etcd, one pass over the stories takes longer than a client waits for any one attempt.
+class SlowAcceptanceTest : public LossAcceptanceTest {
+ protected:
+  SlowAcceptanceTest()
+      : LossAcceptanceTest({.keeper_count = 3,
+                            .coordinator_count = 3,
+                            .merger_count = 2,
+                            .node_options = {.data_directory = "/data"}}) {}
+
+  Result<void> accept_all_losses(size_t story_count) {
+    size_t created_count = 0;
+    for (size_t index = 0; index < story_count; ++index) {
+      session_.call_coordinator(CreateStoryRequest{fmt::format("lab/story-{}", index)}, 1min,
+                                [&](const auto& reply) { created_count += reply ? 1 : 0; });
+    }
+    EXPECT_TRUE(simulator_.run_until([&] { return created_count == story_count; }));
+    for (const Host& host : cluster_.get_hosts()) simulator_.get_metadata().set_machine_delay(host.get_name(), 400ms);
+
+    const Timestamp start = simulator_.get_time();
+    std::optional<Result<void>> result;
+    accept_story_loss(session_, "*", 4min, [&](Result<void> accepted) { result = std::move(accepted); });
+    while (!result) simulator_.run_for(1s);
+    EXPECT_GT(simulator_.get_time() - start, 1min) << "the pass must outlast the longest attempt";
+    return *result;
+  }
+};
+
+TEST_F(SlowAcceptanceTest, KnownIssuePassOverAllStoriesMayOutlastEachAttempt) {
+  const Result<void> result = accept_all_losses(/*story_count=*/900);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "request to a coordinator failed");
+}
+
+// The archive lacks a pack that has no claim, but has its summary. The loss of a log makes the story load all claims.
+class MissingPackTest : public LossAcceptanceTest {
+ protected:
+  MissingPackTest() : LossAcceptanceTest(make_scenario()) {}
+
+  static Scenario make_scenario() {
+    Scenario scenario{.keeper_count = 6,
+                      .coordinator_count = 1,
+                      .merger_count = 2,
+                      .has_archive = true,
+                      .node_options = {.data_directory = "/data"}};
+    scenario.node_options.merger.archive_after = 500ms;
+    scenario.node_options.merger.archive_grace = 1s;
+    scenario.node_options.merger.permanent_pack_bytes = 1;
+    return scenario;
+  }
+
+  void SetUp() override {
+    ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
+    append_to_every_shard();
+    simulator_.run_for(30s);
+    const StoryId story = call_coordinator(ResolveStoryRequest{kStory})->layout.story.id;
+    auto& objects = simulator_.get_object_store().get_objects();
+    for (const auto& [key, object] : objects) {
+      const std::optional<Extent> pack = parse_pack_key(key);
+      if (pack && pack->pack_story == story && key.ends_with(".pack")) pack_key_ = key;
+    }
+    ASSERT_EQ(objects.erase(pack_key_), 1);
+    wipe_nodes({"merger-0", "merger-1"});
+    wipe_nodes(list_members(list_shards().front().partition));
+    ASSERT_TRUE(operator_.reopen_partitions(2min));
+    simulator_.run_for(30s);
+    ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  }
+
+  std::string pack_key_;
+};
+
+// See journal/bugs/claims-refused-after-acceptance.md.
+TEST_F(MissingPackTest, KnownIssueSuccessfulAcceptanceAllowsClaims) {
+  const ClaimResult result = run_claim("new", "owner");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "may have been won already");
 }
 
 // Loses etcd, the coordinators' disks and both copies of merged files that the archive's mirror does not name yet.
