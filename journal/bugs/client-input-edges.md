@@ -12,5 +12,4 @@
 `spool flush` still exits with 1 if a power loss has removed a new spool directory. It cannot tell that from a wrong path or a missing
 mount, for which 0 would claim that all events are stored. The manual now says so, and `test_flush_of_a_missing_directory_fails` checks it.
 
-**Untried.** No test reaches the writer's retry. A sync covers the spool directory but not its parent, so it relies on the file system
-to persist a new directory's name with it.
+**Untried.** No test reaches the writer's retry. The sync of the directory's parent [came later](spool-ancestors-not-synced.md).

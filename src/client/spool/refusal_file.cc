@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <random>
 
 #include "client/spool/lock_file.h"
@@ -64,6 +65,13 @@ Result<void> RefusalFile::append_lines(std::string_view lines) {
   std::string last_byte = "\n";
   if (size_bytes < 0 || (size_bytes > 0 && !read_bytes(file.get(), last_byte, size_bytes - 1)))
     return make_errno_error("open", path_);
+  // The caller removes the events' segment next, so the name of a new file must be on the disk too.
+  if (size_bytes == 0) {
+    const std::string directory = std::filesystem::path(path_).parent_path();
+    const FileDescriptor opened_directory(::open(directory.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!opened_directory || ::fsync(opened_directory.get()) != 0 || !sync_ancestor_directories(directory))
+      return make_errno_error("sync", directory);
+  }
   // A crash may have left a part of a line.
   const std::string bytes = fmt::format("{}{}", last_byte == "\n" ? "" : "\n", lines);
   // Allocating first keeps a full disk from taking a part of a line. Not every file system supports it.

@@ -103,4 +103,22 @@ Result<void> create_spool_directory(const std::string& directory) {
   return make_error(ErrorCode::kInvalidArgument, "cannot use spool_directory {:?}: {}", directory, error.message());
 }
 
+bool sync_ancestor_directories(const std::string& directory) {
+  std::error_code error;
+  std::filesystem::path path = std::filesystem::canonical(directory, error);
+  errno = error.value();
+  struct stat spool_status {};
+  if (error || ::stat(path.c_str(), &spool_status) != 0) return false;
+  while (path.has_relative_path()) {
+    path = path.parent_path();
+    struct stat status {};
+    if (::stat(path.c_str(), &status) != 0 || status.st_dev != spool_status.st_dev) break;
+    if (::access(path.c_str(), W_OK) != 0) continue;
+    const FileDescriptor ancestor(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!ancestor && (errno == EACCES || errno == EPERM)) continue;  // Only a reader can sync a directory.
+    if (!ancestor || ::fsync(ancestor.get()) != 0) return false;
+  }
+  return true;
+}
+
 }  // namespace storylog::client

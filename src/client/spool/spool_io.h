@@ -34,5 +34,8 @@ size_t get_descriptor_limit();
 
 // Creates `directory` for its owner alone, unless it exists, and checks that it is writable.
 Result<void> create_spool_directory(const std::string& directory);
+// Syncs each ancestor of `directory` in which a writer of this user may have created an entry, so that a power loss
+// leaves the path. Returns false, and sets errno, on failure.
+bool sync_ancestor_directories(const std::string& directory);
 
 }  // namespace storylog::client

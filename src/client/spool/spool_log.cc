@@ -49,6 +49,15 @@ SyncResult sync_path(const std::string& path) {
   return {};
 }
 
+// Syncs the names in `directory`. A log without the file `synced_marker_path` was never synced, so the directory itself
+// may be new.
+SyncResult sync_names(const std::string& directory, const std::string& synced_marker_path) {
+  if (const SyncResult synced = sync_path(directory); !synced) return synced;
+  if (::access(synced_marker_path.c_str(), F_OK) == 0 || sync_ancestor_directories(directory)) return {};
+  const bool is_write_failure = errno != ENOENT && errno != EMFILE && errno != ENFILE;
+  return SyncError{make_sync_error(directory), is_write_failure};
+}
+
 // Fails if the file has lost its name, since no sender would find it.
 SyncResult sync_open_file(const LockFile& file, const std::string& path) {
   if (::fdatasync(file.get_descriptor()) != 0) return SyncError{make_sync_error(path), /*is_write_failure=*/true};
@@ -698,6 +707,7 @@ Result<void> SpoolLog::check_writes() const {
 Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
   const uint64_t restored_file_count = restored_file_count_;
   const std::string directory = std::filesystem::path(base_path_).parent_path();
+  const std::string synced_marker_path = base_path_ + std::string(kSpoolSyncedSuffix);
   const uint64_t first_offset = std::max(synced_offset_, sent_offset_.load());
   const uint64_t target_offset = end_offset_;
   if (first_offset >= target_offset) return {};
@@ -717,7 +727,7 @@ Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
     segment = find_segment(end_offset);
   }
   lock.unlock();
-  if (const SyncResult synced = has_new_file ? sync_path(directory) : SyncResult(); !synced) {
+  if (const SyncResult synced = has_new_file ? sync_names(directory, synced_marker_path) : SyncResult(); !synced) {
     lock.lock();
     if (synced.error().is_write_failure) failed_sync_ = {end_offset_, synced.error()};
     return convert_sync_result(synced);

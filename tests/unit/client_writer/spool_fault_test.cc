@@ -1,5 +1,7 @@
 // Kills the senders of a spool at random times, with and without a power loss.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -8,6 +10,17 @@
 #include "client/spool/spool_listing.h"
 #include "support/temporary_directory.h"
 #include "unit/client_writer/fake_cluster.h"
+
+namespace {
+thread_local std::vector<std::string>* synced_paths = nullptr;
+}  // namespace
+
+// Replaces the C library's function in this program, because the spool does not use the simulated file system.
+extern "C" int fsync(int fd) {
+  if (synced_paths != nullptr)
+    synced_paths->push_back(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", fd)));
+  return static_cast<int>(::syscall(SYS_fsync, fd));
+}
 
 namespace storylog::client {
 namespace {
@@ -118,6 +131,51 @@ TEST(SpoolFaultTest, EachRetryOfALaterSenderHasAHorizonBelowTheStoredEvent) {
     retry_count += run.get_retry_count();
   }
   EXPECT_GT(retry_count, 0);
+}
+
+// A power loss may remove each new name whose directory was not synced.
+class SpoolDirectorySyncTest : public testing::Test {
+ protected:
+  void SetUp() override { synced_paths = &synced_paths_; }
+  void TearDown() override { synced_paths = nullptr; }
+
+  void append_event() { ASSERT_TRUE(log_.append_event({kUnstamped, "id", "", "", "payload"})); }
+
+  void expect_synced_directories() {
+    EXPECT_THAT(std::exchange(synced_paths_, {}), testing::IsSupersetOf({root_, root_ + "/jobs", directory_}));
+  }
+
+  const TemporaryDirectory temporary_directory_;
+  const std::string root_ = std::filesystem::canonical(std::string(temporary_directory_.get_path()));
+  const std::string directory_ = root_ + "/jobs/spool";
+  std::vector<std::string> synced_paths_;
+  SpoolLog log_{directory_, kStoryPath, 0};
+};
+
+TEST_F(SpoolDirectorySyncTest, OnlyTheFirstSyncIncludesTheAncestors) {
+  append_event();
+  EXPECT_THAT(synced_paths_, testing::IsEmpty());
+  ASSERT_TRUE(log_.sync_files());
+  expect_synced_directories();
+
+  append_event();
+  ASSERT_TRUE(log_.sync_files());
+  EXPECT_THAT(synced_paths_, testing::Not(testing::Contains(root_)));
+}
+
+TEST_F(SpoolDirectorySyncTest, SyncAfterARemovalIncludesTheAncestorsAgain) {
+  append_event();
+  ASSERT_TRUE(log_.sync_files());
+  synced_paths_.clear();
+  std::filesystem::remove_all(root_ + "/jobs");
+  ASSERT_TRUE(log_.sync_files());
+  expect_synced_directories();
+}
+
+TEST_F(SpoolDirectorySyncTest, NewRefusalFileIsSyncedWithItsName) {
+  ASSERT_TRUE(create_spool_directory(directory_));
+  ASSERT_TRUE(RefusalFile(directory_ + "/log", kStoryPath).append_lines("{}\n"));
+  expect_synced_directories();
 }
 
 }  // namespace
