@@ -683,9 +683,9 @@ class SlowAcceptanceTest : public LossAcceptanceTest {
   }
 };
 
-TEST_F(SlowAcceptanceTest, KnownIssuePassOverAllStoriesMayOutlastEachAttempt) {
+TEST_F(SlowAcceptanceTest, PassOverAllStoriesMayOutlastEachAttempt) {
   const Result<void> result = accept_all_losses(/*story_count=*/900);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "request to a coordinator failed");
+  EXPECT_TRUE(result) << result.error().message;
 }
 
 // The archive lacks a pack that has no claim, but has its summary. The loss of a log makes the story load all claims.

@@ -147,17 +147,29 @@ void LossAdminService::accept_story_loss(const AcceptStoryLossRequest& request, 
   const auto send_reply = [responder](const Result<void>& result) {
     result ? responder.send_reply({}) : responder.send_error(result.error());
   };
-  if (request.path == AcceptStoryLossRequest::kAllStories) return accept_every_loss(std::nullopt, limits, send_reply);
+  if (request.path == AcceptStoryLossRequest::kAllStories) return join_pass(request, std::nullopt, limits, send_reply);
   if (get_chronicle_name(request.path) == request.path) {
     if (auto valid = validate_name("chronicle", request.path); !valid) return responder.send_error(valid.error());
-    return accept_every_loss(request.path, limits, send_reply);
+    return join_pass(request, request.path, limits, send_reply);
   }
   if (auto valid = validate_story_path(request.path); !valid) return responder.send_error(valid.error());
   accept_loss(request.path, limits, send_reply);
 }
 
+void LossAdminService::join_pass(const AcceptStoryLossRequest& request, const std::optional<std::string>& chronicle,
+                                 const LossLimits& limits, const Callback<void>& callback) {
+  // Without requested_at, an attempt looks like a later command, which must also accept the losses in between.
+  if (!request.requested_at)
+    return accept_every_loss(chronicle, limits, std::make_shared<std::set<std::string>>(), callback);
+  const RequestKey key{request.path, *request.requested_at, request.object_keys};
+  if (accepted_paths_.find(key) == nullptr) accepted_paths_.insert(key, std::make_shared<std::set<std::string>>());
+  passes_.join_request(
+      key, std::bind_front(&LossAdminService::accept_every_loss, this, chronicle, limits, *accepted_paths_.find(key)),
+      callback);
+}
+
 void LossAdminService::accept_every_loss(const std::optional<std::string>& chronicle, const LossLimits& limits,
-                                         const Callback<void>& callback) {
+                                         const PathSetPointer& accepted_paths, const Callback<void>& callback) {
   const auto accept_stories = [=, this](const Result<std::vector<StoryRecord>>& records) {
     if (!records) return callback(records.error());
     // After a restore, an unknown chronicle may be one that the backup lacks.
@@ -175,7 +187,8 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
       const std::string& path = record.story.path;
       if (is_registry_path(path) && !chronicles.contains(get_chronicle_name(path))) paths.push_back(path);
     }
-    accept_losses(paths, limits, callback);
+    std::erase_if(paths, [&](const std::string& path) { return accepted_paths->contains(path); });
+    accept_losses(paths, limits, accepted_paths, callback);
   };
   const auto accept_unknown_time = [chronicle](std::optional<UnknownTimeRecord>& record, Transaction&) {
     if (!chronicle) return record && !std::exchange(record->is_accepted, true);
@@ -192,18 +205,20 @@ void LossAdminService::accept_every_loss(const std::optional<std::string>& chron
 }
 
 void LossAdminService::accept_losses(const std::vector<std::string>& paths, const LossLimits& limits,
-                                     const Callback<void>& callback) {
+                                     const PathSetPointer& accepted_paths, const Callback<void>& callback) {
   // A conflict stops no other story, so that one request detects all lost segments, and the next abandons them.
   const auto conflict = std::make_shared<Result<void>>();
   run_operations(
       context_.node.runtime, paths.size(), kConcurrentStoryCount,
-      [this, paths, limits, conflict](size_t index, const Callback<void>& on_done) {
-        accept_loss(paths[index], limits, [on_done, conflict](const Result<void>& result) {
-          const bool was_deleted = !result && result.error().code == ErrorCode::kNotFound;
-          const bool is_conflict = !result && result.error().code == ErrorCode::kOperationIdConflict;
-          if (is_conflict) *conflict = result;
-          on_done(was_deleted || is_conflict ? Result<void>() : result);
-        });
+      [this, paths, limits, accepted_paths, conflict](size_t index, const Callback<void>& on_done) {
+        accept_loss(paths[index], limits,
+                    [on_done, accepted_paths, conflict, path = paths[index]](const Result<void>& result) {
+                      if (result) accepted_paths->insert(path);
+                      const bool was_deleted = !result && result.error().code == ErrorCode::kNotFound;
+                      const bool is_conflict = !result && result.error().code == ErrorCode::kOperationIdConflict;
+                      if (is_conflict) *conflict = result;
+                      on_done(was_deleted || is_conflict ? Result<void>() : result);
+                    });
       },
       [callback, conflict](const Result<void>& result) { callback(result ? *conflict : result); });
 }

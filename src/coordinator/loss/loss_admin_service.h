@@ -1,6 +1,11 @@
 #pragma once
 
+#include <set>
+#include <tuple>
+
 #include "coordinator/stories/story_driver.h"
+#include "core/lru_cache.h"
+#include "runtime/request_coalescer.h"
 #include "schema/protocol/admin_messages.h"
 
 namespace storylog {
@@ -21,13 +26,24 @@ class LossAdminService {
     std::vector<std::string> object_keys;         // See AcceptStoryLossRequest.
   };
 
+  // The path, requested_at and object_keys of a request, which all of its attempts share.
+  using RequestKey = std::tuple<std::string, Timestamp, std::vector<std::string>>;
+  using PathSetPointer = std::shared_ptr<std::set<std::string>>;
+
+  static constexpr size_t kTrackedRequestCount = 8;
+
   void reopen_partition(const ReopenPartitionRequest& request, const Responder<ReopenPartitionReply>& responder);
   void accept_story_loss(const AcceptStoryLossRequest& request, const LossLimits& limits,
                          const Responder<EmptyReply>& responder);
-  // Without `chronicle`, it applies to the whole cluster.
+  // A pass over many stories outlasts the client's attempts, so each attempt joins the running pass of its request, or
+  // continues after the stories that earlier passes have finished.
+  void join_pass(const AcceptStoryLossRequest& request, const std::optional<std::string>& chronicle,
+                 const LossLimits& limits, const Callback<void>& callback);
+  // Without `chronicle`, it applies to the whole cluster. It skips and extends `accepted_paths`.
   void accept_every_loss(const std::optional<std::string>& chronicle, const LossLimits& limits,
-                         const Callback<void>& callback);
-  void accept_losses(const std::vector<std::string>& paths, const LossLimits& limits, const Callback<void>& callback);
+                         const PathSetPointer& accepted_paths, const Callback<void>& callback);
+  void accept_losses(const std::vector<std::string>& paths, const LossLimits& limits,
+                     const PathSetPointer& accepted_paths, const Callback<void>& callback);
   void accept_loss(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
   // Does nothing if there is no such story.
   void mark_segments_lost(const std::string& path, const LossLimits& limits, const Callback<void>& callback);
@@ -39,6 +55,8 @@ class LossAdminService {
 
   CoordinatorContext& context_;
   StoryDriver& driver_;
+  RequestCoalescer<RequestKey, void> passes_;
+  LruCache<RequestKey, PathSetPointer> accepted_paths_{kTrackedRequestCount};
   CallbackScope scope_;
 };
 

@@ -347,6 +347,8 @@ void LostSegmentService::update_catalog(const SearchPointer& search) {
     notify_id_holders(tiers_, records,
                       [=, this](const IndexedTimes& /*times*/) { publish_record(search, records.at(story)); });
   };
+  // A merger runs one update at a time, and a command may name thousands of stories without a lost segment.
+  if (search->lost_extents.empty()) return on_updated({{story, search->record}});
   tiers_.catalog.update_records({story}, mutation, on_updated, search->merger_conditions);
 }
 
