@@ -8,6 +8,9 @@ and each time a claim of a new id was `DATA_LOSS`, with the advice to run that c
 **Cause.** A restore or a `partition reopen` makes a story load its claims from all of its events. If the load meets a pack that is unreadable and not given up,
 `ClaimStore::is_loss_accepted` is false whatever was accepted. The command gives up a pack whose summary exists only if `--object` names it, since it can be copied back.
 
-**Open.** The command succeeds although claims stay refused.
+**Partial fix.** The refusal and the manual now name the steps that end it: copy the object back, or add `--object KEY`.
 
-**Test.** `MissingPackTest.KnownIssueSuccessfulAcceptanceAllowsClaims`.
+**Open.** The command still succeeds although claims stay refused, and the refusal leaves the key to `storylog status`. Ignoring the pack would be wrong, since it may hold a lease
+and may have been lost after the acceptance. To fail instead, the command would have to wait for each story's load. Neither was tried.
+
+**Tests.** `MissingPackTest.RefusedClaimNamesTheOptionThatAllowsIt` and `KnownIssueSuccessfulAcceptanceAllowsClaims`.

@@ -732,6 +732,15 @@ TEST_F(MissingPackTest, KnownIssueSuccessfulAcceptanceAllowsClaims) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "may have been won already");
 }
 
+TEST_F(MissingPackTest, RefusedClaimNamesTheOptionThatAllowsIt) {
+  const ClaimResult refusal = run_claim("refused", "owner");
+  ASSERT_FALSE(refusal);
+  EXPECT_THAT(refusal.error().message, testing::HasSubstr("--object KEY"));
+
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{.path = kStory, .object_keys = {pack_key_}}));
+  EXPECT_EQ(count_won_claims("new", "owner"), kClaimCount);
+}
+
 // Loses etcd, the coordinators' disks and both copies of merged files that the archive's mirror does not name yet.
 class OutdatedCatalogTest : public LossAcceptanceTest {
  protected:

@@ -89,9 +89,15 @@ Result<void> ClaimStore::require_table(bool is_change) {
   update_lease_clock();
   const ShardRecord& record = get_record();
   if (is_change) {
-    Timestamp lost_through = find_unaccepted_loss();
-    if (state_ == State::kReadOnly && has_unaccepted_range_)
-      lost_through = std::max(lost_through, summary_.lost_through);
+    const Timestamp lost_through = find_unaccepted_loss();
+    if (state_ == State::kReadOnly && has_unaccepted_range_) {
+      // The range may be an archive object, which the plain command does not give up.
+      Error error = make_unaccepted_loss_error(record.story.path, std::max(lost_through, summary_.lost_through));
+      error.message +=
+          "; for each lost archive object of the story that `storylog status` names, copy it back or add "
+          "`--object KEY`";
+      return error;
+    }
     if (lost_through != Timestamp()) return make_unaccepted_loss_error(record.story.path, lost_through);
   }
   if (state_ == State::kReady || (state_ == State::kReadOnly && !is_change)) return {};
