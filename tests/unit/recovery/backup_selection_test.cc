@@ -46,6 +46,16 @@ TEST_F(BackupSelectionTest, BackupsOfARehearsalNeverStandForTheOriginals) {
   }
 }
 
+TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingOnceTheOriginalHasContinued) {
+  make_backup_at(100, original_);
+  make_backup_at(110, rehearsal_);
+  const std::string original_name = make_backup_at(120, original_);
+  EXPECT_THAT(find_latest({{1}, rehearsal_}), FailsWith(ErrorCode::kInvalidArgument, original_name));
+  make_backup_at(130, rehearsal_);
+  EXPECT_THAT(find_latest({{1}, rehearsal_}), FailsWith(ErrorCode::kInvalidArgument, original_name));
+  EXPECT_EQ(*find_latest({{1}, original_}), original_name);
+}
+
 TEST_F(BackupSelectionTest, LineageWithoutABackupFallsBackOnlyToItsAncestor) {
   const std::string name = make_backup_at(100, original_);
   EXPECT_EQ(*find_latest({{1}, rehearsal_}), name);
