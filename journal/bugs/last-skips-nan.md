@@ -12,6 +12,8 @@ Null rather than NaN, because JSON has no NaN, every interface should agree, and
 The obvious encoding, a NaN as the last value, needs a version gate, since 0.5.0 refuses it as damage. Instead the positions follow a column's groups, where 0.5.0 does not read. Its clients thus keep their old answers.
 Statistics without the flag `has_all_values` count as damaged, so the existing repair deletes and rebuilds them.
 
+A second tester found that a session which had summarized during the upgrade kept the old answer in its cache, also after `finalize`. A partial summary now has a flag, and a summary with one that lacks it is not cached.
+
 **Cost.** An aggregate has 144 bytes instead of 128. The first summaries of a story after the upgrade scan its archived events, until the mergers have rebuilt its statistics, which reads each of its packs once.
 A merger of 0.5.0 gives the old answer until it is replaced.
 

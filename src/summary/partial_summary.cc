@@ -5,6 +5,12 @@
 #include "storage/segment/columns.h"
 
 namespace storylog {
+namespace {
+
+// Follows the sections of a partial summary. Release 0.5.0 neither writes nor reads it.
+constexpr char kAllValuesFlag = 1;
+
+}  // namespace
 
 std::string encode_summary_table(const SummaryTable& table) {
   std::string encoding;
@@ -28,10 +34,16 @@ Result<void> add_summary_table(SummaryTable& table, std::string_view encoding) {
   return table.add_encoding(sections.front(), std::span(sections).subspan(1));
 }
 
+bool has_all_values(const SummaryTable& table, std::string_view payload) {
+  ColumnReader reader(payload);
+  for (size_t index = 0; index <= table.get_query().fields.size(); ++index) reader.read_bytes(reader.read_varint());
+  return !reader.is_at_end();
+}
+
 std::string make_partial_summary(const SummaryTable& table) {
   std::string record;
   if (table.get_group_count() == 0) return record;
-  const std::string encoding = encode_summary_table(table);
+  const std::string encoding = encode_summary_table(table) + kAllValuesFlag;
   append_event_record(record, {.timestamp = table.get_first_timestamp(), .payload = encoding});
   return record;
 }

@@ -26,6 +26,7 @@ struct SummaryDraft {
       if (is_partial_summary(event)) {
         STORYLOG_COVER("read.partial_summary_added");
         if (auto added = add_summary_table(aggregator.get_table(), event.payload); !added) return added;
+        is_cacheable = is_cacheable && has_all_values(get_table(), event.payload);
         continue;
       }
       rank = std::exchange(previous_timestamp, event.timestamp) == event.timestamp ? rank + 1 : 0;
@@ -37,6 +38,7 @@ struct SummaryDraft {
   EventAggregator aggregator;
   Timestamp previous_timestamp;
   uint32_t rank = 0;  // Of the previous event.
+  bool is_cacheable = true;
 };
 
 // All matching events of [start, end).
@@ -268,8 +270,8 @@ void SummaryReader::finish_pass(Verdict verdict) {
 void SummaryReader::build_rows(const Verdict& verdict) {
   const std::shared_ptr<const SummaryDraft> draft = draft_ ? draft_ : cached_->draft;
   auto& cache = session_.get_read_state().summaries;
-  if (!cache_key_.empty() && !has_omissions(verdict) && verdict.start < verdict.complete_through &&
-      restore_count_ == session_.get_restore_count()) {
+  if (!cache_key_.empty() && draft->is_cacheable && !has_omissions(verdict) &&
+      verdict.start < verdict.complete_through && restore_count_ == session_.get_restore_count()) {
     const CachedSummary entry{draft, verdict.start, verdict.complete_through, restore_count_};
     cache.insert(cache_key_, std::make_shared<const CachedSummary>(entry),
                  cache_key_.size() + draft->get_table().estimate_memory_bytes());

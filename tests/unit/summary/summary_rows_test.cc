@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "core/event_record.h"
 #include "core/units.h"
 #include "summary/event_aggregator.h"
 #include "summary/partial_summary.h"
@@ -77,6 +78,13 @@ TEST(SummaryRows, NamesTheInvalidOption) {
     EXPECT_EQ(table.error().code, ErrorCode::kInvalidArgument);
     EXPECT_THAT(table.error().message, HasSubstr(text));
   }
+}
+
+TEST(SummaryRows, APartialSummaryOfRelease050DoesNotHaveAllValues) {
+  const SummaryTable table = create_runs({.fields = {"score"}});
+  const std::string record = make_partial_summary(table);
+  EXPECT_TRUE(has_all_values(table, (*EventRecords(record).begin()).payload));
+  EXPECT_FALSE(has_all_values(table, encode_summary_table(table)));
 }
 
 TEST(SummaryRows, ADamagedPartialSummaryIsAnErrorOrHasAnyContent) {
