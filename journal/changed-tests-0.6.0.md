@@ -43,6 +43,8 @@ The review was by reading only: it built nothing and ran no test or mutation. Te
 | `wal_test.cc`, `logged_trim_points_test.cc`, fixtures and fakes | Signatures, and options that are off by default | As strict |
 | `Makefile`, `.ci/phases.mk`, `bench/peers` | The previous release is built; one more source file | Stricter. The upgrade from 0.5.0 is skipped in a clone without that commit |
 
+Two were made stricter again afterwards. `MergerMachineReboot` keeps the files that a power loss brings back, and allows no other. The second flush of `test_a_spool_on_a_full_disk_drains_past_refused_events` may report only the earlier refusals.
+
 ## Arguments
 
 **[A corrupt copy with a healthy status](bugs/single-machine-tolerates-machine.md) has no fix: agreed.** Only a read finds silent corruption, and a byte can change after any read.

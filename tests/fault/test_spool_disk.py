@@ -127,9 +127,10 @@ def test_a_spool_on_a_full_disk_drains_past_refused_events(cluster, tmp_path, re
             events = client.story(STORY).replay(wait=60, timeout=60).events
             assert [int(event.payload) for event in events] == [index for index in indexes if index % refusal_interval]
             subprocess.run(["mount", "-oremount,size=16m", spool], check=True)
-            report = cluster.run_client_command("spool", "flush", "--directory", spool, expected_status=None).records[
-                -1
-            ]
+            result = cluster.run_client_command("spool", "flush", "--directory", spool, expected_status=None)
+            *errors, report = result.records
+            assert result.exit_status == len(errors) <= 1
+            assert all("has events that the cluster refused earlier" in error["message"] for error in errors)
             assert report["stored_count"] == 0
         (path,) = (path for path in spool.iterdir() if path.suffix != ".done")
         refused_indexes = [int(json.loads(line)["event"]["payload"]) for line in path.read_text().splitlines()]

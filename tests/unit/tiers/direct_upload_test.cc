@@ -148,23 +148,30 @@ TEST_P(MergerMachineReboot, PublishesNothingWithinTheGracePeriod) {
   append_events();
   wait_for_upload();
   const auto is_published = [&] { return !get_catalog_record().extents.empty(); };
+  const auto list_files = [&] {
+    std::vector<std::string> files;
+    for (Host* merger : list_mergers()) {
+      for (const std::string& name : merger->machine.get_disk().list_directory("/data/segments"))
+        files.push_back(merger->get_name() + "/" + name);
+    }
+    return files;
+  };
+  std::vector<std::string> revived_files;
   // Either merger may own the story, so each is the first to start once.
   for (const Host* first_merger : list_mergers()) {
-    ASSERT_EQ(count_merged_files(), 0);
+    ASSERT_THAT(list_files(), testing::IsSubsetOf(revived_files));
     for (Host* merger : list_mergers()) {
       merger->machine.cut_power();
-      // The power loss may undo the deletion of a file whose second copy had failed.
-      SimulatedDisk& disk = merger->machine.get_disk();
-      for (const std::string& name : disk.list_directory("/data/segments"))
-        disk.relink_file("/data/segments/" + name, "", nullptr);
       ++merger->boot_count;
       merger->restart_time = simulator_.get_time() + GetParam() * 1ms + (merger == first_merger ? 0s : 5s);
     }
+    // The power loss may undo the deletion of a file whose second copy had failed.
+    revived_files = list_files();
     ASSERT_FALSE(simulator_.run_until(is_published, 25s));
   }
   // The last reboot, 25 s ago, has discarded the grace periods that were running.
   ASSERT_FALSE(simulator_.run_until(is_published, options_.archive_grace - 25s));
-  EXPECT_EQ(count_merged_files(), 0);
+  EXPECT_THAT(list_files(), testing::IsSubsetOf(revived_files));
   wait_until_archived();
   EXPECT_THAT(fetch_problems(), testing::IsEmpty());
   expect_all_events(Tier::kArchive);
