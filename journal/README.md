@@ -178,6 +178,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [code-review](code-review.md): The code, read against the guarantees
 - [service-contracts](service-contracts.md): The etcd and S3 clients, read against those services' documentation
 - [changed-tests-0.5.0](changed-tests-0.5.0.md): An independent review of the tests that the redesigns of 0.5.0 changed
+- [changed-tests-0.6.0](changed-tests-0.6.0.md): An independent review of the tests that the fixes of 0.6.0 changed
 - [test-runs](test-runs.md): Results of long simulations and fault campaigns
 - [release-check-0.5.0](release-check-0.5.0.md): The independent check of the promises after the last fixes of 0.5.0
 - [checking-all-promises](checking-all-promises.md): TLS, tokens, quotas, upgrades and exports in the fault campaign

@@ -6,7 +6,6 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
-- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A merger that is cut off during `accept-loss` returns the given-up events that the archive still has
 - [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers freezes most partitions again
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
@@ -18,6 +17,18 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [status-is-slow-at-full-size](status-is-slow-at-full-size.md): `status` takes over 2 s at full size
 - [very-slow-links-repeat-builds](very-slow-links-repeat-builds.md): Mergers repeat builds on very slow links
 - [full-disk-delays-erasure](full-disk-delays-erasure.md): Open events delay the erasure of a deleted story on a nearly full disk
+- [chronicle-token-reads-need-etcd](chronicle-token-reads-need-etcd.md): While etcd is down, a token for one chronicle cannot read merged events
+- [expired-bytes-count-towards-quota](expired-bytes-count-towards-quota.md): Expired events count towards `stored_bytes` for ten minutes
+- [future-timestamp-delays-appends](future-timestamp-delays-appends.md): Reading another writer's future timestamp delays the client's appends
+- [http-exhausts-coordinators](http-exhausts-coordinators.md): HTTP requests exhaust a coordinator's memory
+- [idle-entries-use-up-reserve](idle-entries-use-up-reserve.md): Full keepers used up their reserve, and did not recover when the mergers returned
+- [one-clock-sets-the-time](one-clock-sets-the-time.md): One wrong clock sets the cluster time, or stops a partition
+- [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
+- [reads-exhaust-mergers](reads-exhaust-mergers.md): Summaries, `latest` and many runs exhaust a merger's memory or CPU
+- [resharding-exhausts-indexes](resharding-exhausts-indexes.md): Resharding stories with a long window fills every keeper's index
+- [restore-refills-complete-range](restore-refills-complete-range.md): A restore with clocks behind refills ranges that were read as complete
+- [shared-writers-block-other-clients](shared-writers-block-other-clients.md): One HTTP client's requests make other clients' fail
+- [zone-faults-fail-calls](zone-faults-fail-calls.md): Some faults of one zone make other zones' calls fail
 
 ## Expiry and id reuse
 
@@ -56,9 +67,12 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 
 - [cached-claim-after-abandoned-segments](cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [checkpoint-makes-claim-stale](checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
+- [claim-calls-block-other-chronicles](claim-calls-block-other-chronicles.md): One chronicle's claim calls block a partition's claims, and kept-alive leases expire
 - [claim-suspicions](claim-suspicions.md): Suspected bugs of claims and `storylog run`
 - [claim-two-results](claim-two-results.md): Two owners and two results when a claim's events expire
 - [claim-without-first-steps](claim-without-first-steps.md): A claim without its first 17 steps was won again although later ones survived
+- [claims-list-hides-loss](claims-list-hides-loss.md): After a loss, `storylog claims list` prints a shorter list and exits with 0
+- [claims-need-a-direct-coordinator](claims-need-a-direct-coordinator.md): Leases freeze on a leader without coordinators, and conditions and finishes fail
 - [conditional-claims](conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
 - [example-evaluates-twice](example-evaluates-twice.md): The example agent stored an evaluation twice
 - [example-evaluation-conflict](example-evaluation-conflict.md): A run of the example could never finish once two agents had chosen different learning rates
@@ -66,47 +80,73 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [finish-inside-lost-range](finish-inside-lost-range.md): A claim whose finish survived inside a lost range was won again
 - [foreign-events-in-claims](foreign-events-in-claims.md): Other events that disturbed a claim
 - [full-load-ends-paused-lease](full-load-ends-paused-lease.md): The retention ends a paused lease that awaits a full load
+- [generation-repeats-after-loss](generation-repeats-after-loss.md): A generation is won twice after an accepted loss
 - [interrupted-acceptance](interrupted-acceptance.md): An interrupted `accept-loss` gave a claim two owners
 - [keep-alive-misses-shorter-lease](keep-alive-misses-shorter-lease.md): `keep_alive` misses a shorter lease
 - [lease-from-outdated-layout](lease-from-outdated-layout.md): An outdated layout admitted a lease that outlasted the retention
+- [lease-runs-while-renewal-waits](lease-runs-while-renewal-waits.md): A lease runs while its renewal waits
 - [lease-runs-without-coordinators](lease-runs-without-coordinators.md): A lease runs for up to 3 s while all coordinators are down
 - [loss-scans-time-out-renewals](loss-scans-time-out-renewals.md): Concurrent renewals timed out in their scans of a lost range
 - [lost-claim-continues-from-cache](lost-claim-continues-from-cache.md): The owner of a lost claim evicted the new owner
 - [lost-claim-payload](lost-claim-payload.md): A claim whose take was lost had no payload, but was complete
 - [lost-story-claim-listed-free](lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
 - [lost-take-with-surviving-steps](lost-take-with-surviving-steps.md): A claim whose take was lost was won again although later steps survived
+- [mcp-conditional-claim-timeout](mcp-conditional-claim-timeout.md): MCP's `claim` cannot win with `unchanged_since` if the window exceeds 10 s
 - [pending-claim-fails-listing](pending-claim-fails-listing.md): One pending conditional claim failed the listing of all claims
 - [pending-claim-fails-takes](pending-claim-fails-takes.md): Takes failed at once while a conditional claim was pending
+- [pool-revocations-abort-keepers](pool-revocations-abort-keepers.md): A take with a lower pool limit aborts the leader and its successor
+- [preempted-job-is-finished](preempted-job-is-finished.md): A preempted job that exits with 0 is finished for good
 - [recovery-forgets-lost-claims](recovery-forgets-lost-claims.md): A claim had two winners after a recovery without the merged files
 - [recovery-frees-claims](recovery-frees-claims.md): A recovery freed the claims of a split story
 - [recovery-gap-frees-claims](recovery-gap-frees-claims.md): A gap in a recovered catalog freed claims
 - [release-by-command-reported-as-loss](release-by-command-reported-as-loss.md): `storylog run` reports its command's release as a lost lease
 - [new-claims-need-archive](new-claims-need-archive.md): New claims need the archive after an accepted loss
+- [released-claim-looks-won](released-claim-looks-won.md): A released claim looks like the caller's own win, and its keep-alive ends silently
+- [released-claim-refuses-spool](released-claim-refuses-spool.md): A failed job's spooled events are refused although nobody has taken its claim
+- [released-claims-fill-table](released-claims-fill-table.md): Released claims make a story refuse new ones for good
 - [renewal-needs-merger-after-accept-loss](renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
+- [renewals-wait-behind-appends](renewals-wait-behind-appends.md): A client's own appends delay its renewals until the lease is lost
+- [restarted-agent-loses-lease](restarted-agent-loses-lease.md): A restarted agent that claims again loses its lease
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded
 - [run-cannot-end-stopped-command](run-cannot-end-stopped-command.md): A signal to `storylog run` does not end a stopped command
+- [run-loses-control-of-job](run-loses-control-of-job.md): `storylog run` cannot stop a job that leaves its process group, or kills it without a delay
+- [run-owner-and-credentials](run-owner-and-credentials.md): Two `storylog run` processes share an owner, and a command gets no credentials
+- [shorter-retention-ends-lease](shorter-retention-ends-lease.md): A shorter retention ends a running lease and its fence
+- [signal-ends-run-before-finish](signal-ends-run-before-finish.md): A signal ends `storylog run` while it records a success
 - [stale-take-revokes-pool-member](stale-take-revokes-pool-member.md): A stale take revokes an expired member of its pool
+- [upgrade-frees-claim-and-drops-result](upgrade-frees-claim-and-drops-result.md): After the upgrade from 0.4.0, a held claim is free, and a finished one lacks its result
 - [upgraded-claim-two-owners](upgraded-claim-two-owners.md): A lease of 0.3.0 had a second owner after the upgrade
+- [waiting-agents-list-all-claims](waiting-agents-list-all-claims.md): `wait_for_claimable` lists all of its claims ten times a second
+- [waiting-agents-stall-keeper](waiting-agents-stall-keeper.md): Agents that wait for work cause failovers
 
 ## Spools
 
 The client keeps durable queues in directories that other processes change.
 
+- [acknowledgement-hides-sync-error](acknowledgement-hides-sync-error.md): An acknowledgement cleared a spool's failed sync
+- [append-lists-own-event](append-lists-own-event.md): The manual's `resend` handler stored an event twice if the writer had a spool
 - [backlog-stalls-connected-writer](backlog-stalls-connected-writer.md): Leftovers stalled a connected writer while the coordinators were down
+- [denied-sender-keeps-lock](denied-sender-keeps-lock.md): A writer that could not send leftovers kept their lock
 - [generated-id-ahead-stored-again](generated-id-ahead-stored-again.md): A generated id from a clock that was ahead was stored again
 - [idle-writer-misses-removed-leftovers](idle-writer-misses-removed-leftovers.md): A writer without unsent events did not raise for removed leftovers
+- [killed-writer-counts-all-as-sent](killed-writer-counts-all-as-sent.md): A spool refused the unsent events of a killed job, and `flush` hid a refusal
 - [next-writer-skips-leftovers](next-writer-skips-leftovers.md): A client's later writer of a story did not send what other writers had left
+- [rehearsal-takes-spool](rehearsal-takes-spool.md): The rehearsal of a restore took the original cluster's spooled events
 - [sent-leftovers-reported-as-lost](sent-leftovers-reported-as-lost.md): A writer raised `DATA_LOSS` for leftovers that another process had sent
+- [shared-refusal-file](shared-refusal-file.md): Two users shared one file of refused events
+- [spool-backlog-in-busy-story](spool-backlog-in-busy-story.md): A spool could not send its backlog to a busy story
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed
 - [spool-descriptors](spool-descriptors.md): Finished spooling writers exhausted the job's file descriptors
 - [spool-false-data-loss](spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
+- [spool-flush-ignores-earlier-refusals](spool-flush-ignores-earlier-refusals.md): `spool flush` succeeded although refused events remained
 - [spool-full-disk-refusal](spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
 - [spool-header-damage](spool-header-damage.md): A damaged spool header blocked all events of its log
 - [spool-lost-end](spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool did not batch a run with both forms of id on a split story
 - [spool-recreated-story](spool-recreated-story.md): A spool's events could fill a recreated story
+- [spool-refuses-after-lost-object](spool-refuses-after-lost-object.md): A lost archive object made a spool refuse events that it had never sent
 - [spool-refuses-before-reopen](spool-refuses-before-reopen.md): A spool gave up its events while their partition waited for `partition reopen`
 - [spool-refuses-unsent-events](spool-refuses-unsent-events.md): A spool refused events that it had never sent
 - [spool-removal-unreported](spool-removal-unreported.md): `flush` and `close` succeeded although unsent events had been removed from the spool
@@ -118,6 +158,9 @@ The client keeps durable queues in directories that other processes change.
 - [spool-stores-expired-event](spool-stores-expired-event.md): A spool stored an expired event again
 - [spool-timeout-counts-ticks](spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
 - [spools-prevent-reconnection](spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
+- [stalled-spool-disk-stops-client](stalled-spool-disk-stops-client.md): A stalled spool disk stopped the whole client
+- [watcher-waits-for-other-story](watcher-waits-for-other-story.md): `spool flush --watch` sent no other story while one was slow
+- [zeroed-spool-tail](zeroed-spool-tail.md): A power loss made `spool flush` report damage
 
 ## Signals, fork and asyncio
 
@@ -126,8 +169,12 @@ The client runs threads inside the user's process.
 - [asyncio-append-order](asyncio-append-order.md): asyncio appends that waited for buffer space were overtaken
 - [asyncio-cancellation](asyncio-cancellation.md): An asyncio cancellation withdrew buffered events after 1 s
 - [asyncio-stream-duplicates](asyncio-stream-duplicates.md): Tasks that shared an asyncio stream each got every event
+- [cancelled-append-withdrawn](cancelled-append-withdrawn.md): A cancelled asyncio append was withdrawn silently
+- [child-changes-start-method](child-changes-start-method.md): A forked child that set another start method exited without its flush
 - [child-thread-exit](child-thread-exit.md): A forked child lost the events of a thread that connected late
+- [child-with-same-process-id](child-with-same-process-id.md): A forked child with its parent's process id hung at exit
 - [close-after-interrupt](close-after-interrupt.md): After Ctrl-C, `close` in a `finally` block waited for the writer's timeout
+- [exit-in-handler-during-wait](exit-in-handler-during-wait.md): `std::exit` in a signal handler deadlocked with the wait for a result
 - [exit-in-signal-handler](exit-in-signal-handler.md): `std::exit` in a signal handler deadlocked with an append
 - [exit-without-writer](exit-without-writer.md): `std::exit` dropped callback appends unless a writer existed
 - [fork-during-first-connect](fork-during-first-connect.md): A child forked during its parent's first connect hung
@@ -136,9 +183,11 @@ The client runs threads inside the user's process.
 - [fork-inherits-backup-lock](fork-inherits-backup-lock.md): A child that was forked during `write_backup` blocked later backups
 - [fork-inherits-selection-budget](fork-inherits-selection-budget.md): A forked child stayed charged for its parent's `last` or `latest`
 - [handled-interrupt-in-asyncio](handled-interrupt-in-asyncio.md): One handled Ctrl-C shortened the later closes of an asyncio program
+- [interactive-exit-after-interrupt](interactive-exit-after-interrupt.md): An earlier Ctrl-C shortened the exit of an interactive interpreter
 - [interrupt-of-runnable-task](interrupt-of-runnable-task.md): Ctrl-C waited for the writer's timeout in a runnable asyncio task
 - [logging-handler-relative-paths](logging-handler-relative-paths.md): A forked `LoggingHandler` resolved relative paths again
 - [repeated-sigint-drops-results](repeated-sigint-drops-results.md): `timeout -s INT` could end `append --file` without its results
+- [signal-cuts-follow-output](signal-cuts-follow-output.md): A signal cut the output of `follow` if its consumer was slow
 - [signal-during-finalization](signal-during-finalization.md): A signal during Python's finalization ended a job without a flush
 - [thread-limit-abort](thread-limit-abort.md): At the thread limit, the client aborted its job
 - [tls-fork](tls-fork.md): With TLS, a forked child could hang in `connect`
@@ -148,6 +197,7 @@ The client runs threads inside the user's process.
 A backup was the union of whatever had been copied, and a restore left caches behind. See [backup-manifests](../backup-manifests.md).
 
 - [abandoned-successor-hides-entries](abandoned-successor-hides-entries.md): A rewritten object of an abandoned history made live stories read as lost
+- [append-hangs-after-restore](append-hangs-after-restore.md): After a restore, a running client's appends timed out if the path had a tombstone
 - [archive-replay-after-restore](archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle was never complete
 - [archive-replay-oversized-offset](archive-replay-oversized-offset.md): `archive replay` reported `DATA_LOSS` for over 8 MiB of events at one timestamp
 - [archive-replay-verdicts](archive-replay-verdicts.md): Wrong verdicts of `archive replay`
@@ -158,18 +208,24 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [backup-procedure](backup-procedure.md): The documented backup overwrote intact objects, and failed on a busy archive
 - [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacked a pack that the location had lost
 - [backup-revives-abandoned-deletion](backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
+- [backup-revives-given-up-pack](backup-revives-given-up-pack.md): A backup that overlapped an accepted loss had an id twice
 - [chronicle-omits-unknown-range](chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [coordinator-misses-recovery](coordinator-misses-recovery.md): A coordinator that missed a recovery kept running, and accepted revoked tokens
 - [damaged-successor-unnamed](damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
 - [endless-lost-range](endless-lost-range.md): After a restore, a connected client saw a lost range without an end
+- [erased-events-stay-in-copies](erased-events-stay-in-copies.md): Deleted and expired events stayed in temporary files and in new backups
+- [expired-events-return-after-recovery](expired-events-return-after-recovery.md): Expired events returned after a recovery
 - [finished-recovery-keeps-tokens](finished-recovery-keeps-tokens.md): `recover` without `--keep-tokens` succeeded although the tokens had been kept
 - [follow-across-restore](follow-across-restore.md): A follow took a story that a restore had lost for a deleted one
 - [follow-takes-loss-for-deletion](follow-takes-loss-for-deletion.md): A follow took a lost story for its deleted predecessor
+- [foreign-objects-stop-backups](foreign-objects-stop-backups.md): A foreign object, or a bucket with Object Lock, stopped every backup
 - [keeper-confirms-layout-before-restore](keeper-confirms-layout-before-restore.md): A keeper's confirmation made a client adopt the cluster id from before a restore
 - [keeper-confirms-outdated-unknown-ranges](keeper-confirms-outdated-unknown-ranges.md): A keeper confirms a chronicle's layout whose unknown ranges are outdated
 - [keeper-failure-after-recovery](keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
+- [large-chronicle-unreadable-after-restore](large-chronicle-unreadable-after-restore.md): After a restore, a chronicle with about 100,000 stories could not be read
 - [latest-backup-and-replacement](latest-backup-and-replacement.md): `latest` ignored the cluster, and a damaged backup made an intact archive unusable
 - [lost-redirect](lost-redirect.md): A rewritten file without its redirect was missing from listings
+- [lost-story-reads-as-deleted](lost-story-reads-as-deleted.md): After a restore, a lost story read as deleted
 - [lost-story-unavailable](lost-story-unavailable.md): A connected client's replay of a lost story timed out after a restore
 - [metadata-gap-repeats-ids](metadata-gap-repeats-ids.md): A restore with a gap in the metadata had an operation id twice
 - [new-story-false-loss](new-story-false-loss.md): After a restore and `accept-loss`, a new story with a long window failed its chronicle's reads
@@ -182,11 +238,19 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [recovery-publishes-abandoned-upload](recovery-publishes-abandoned-upload.md): A recovery replaced intact archive objects with an upload that had one copy
 - [recovery-waits-for-retired-story](recovery-waits-for-retired-story.md): A recovery waited for an unreadable object of a retired story
 - [recovery-without-coordinator](recovery-without-coordinator.md): A mirror without a registered coordinator counted as current
+- [rehearsal-backups-count-as-original](rehearsal-backups-count-as-original.md): A rehearsal's backups counted as the original's
 - [rehearsal-on-backup](rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
+- [repeated-backup-deletion](repeated-backup-deletion.md): A repeated `backup delete latest` deleted a second backup
 - [repeated-recovery-keeps-tokens](repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
 - [restore-beside-original](restore-beside-original.md): A restored cluster acted on its original's nodes
+- [restore-deletes-foreign-objects](restore-deletes-foreign-objects.md): A restore deleted other tools' objects
+- [restore-deletes-repaired-object](restore-deletes-repaired-object.md): `restore --replace` deleted the only copy of an object that the backup lacked
+- [restore-deletes-restored-packs](restore-deletes-restored-packs.md): A restore deleted the packs that it had just copied if its backup was deleted meanwhile
+- [restore-expires-intact-events](restore-expires-intact-events.md): A restore expired intact events after an accepted loss
 - [restore-keeps-client-caches](restore-keeps-client-caches.md): A connected client omitted a story that a restore had brought back
 - [restore-keeps-damaged-object](restore-keeps-damaged-object.md): The runbook's restore kept corrupted archive objects
+- [restore-names-expired-packs](restore-names-expired-packs.md): A restored catalog named expired packs that the backup lacked
+- [restore-orphans-deleted-packs](restore-orphans-deleted-packs.md): After a restore, a deleted story's packs were never collected
 - [restore-repeats-epochs](restore-repeats-epochs.md): Connected clients could not append after a restore
 - [restore-resumes-too-early](restore-resumes-too-early.md): A restore could resume in ranges that were read as complete
 - [restore-retention](restore-retention.md): A restore expired ranges by the wall clock and by an unconfirmed retention
@@ -196,6 +260,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [runbook-accepts-empty-source](runbook-accepts-empty-source.md): The runbook's backup and restore succeeded with an empty source
 - [second-restore-false-loss](second-restore-false-loss.md): After a second restore, a new story turned an accepted range into a larger loss
 - [skipped-story-stops-follow-after-restore](skipped-story-stops-follow-after-restore.md): A story that a follow had skipped as deleted stopped it after a restore
+- [slow-backup-becomes-latest](slow-backup-becomes-latest.md): A slow backup with older content became `latest`
 - [slow-backup-repeats-ids](slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [stale-archive-metadata](stale-archive-metadata.md): One merger's fault froze the archive's metadata
 - [superseded-torn-metadata](superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
@@ -206,6 +271,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [unreported-recovery-precautions](unreported-recovery-precautions.md): A recovery revoked all tokens without the operator being told
 - [verify-after-restore](verify-after-restore.md): Every backup failed its verification after a restore
 - [verify-ignores-metadata](verify-ignores-metadata.md): `archive verify` passed a backup with lost metadata
+- [verify-misses-joined-pack](verify-misses-joined-pack.md): `archive verify` passed although a pack of etcd's catalog was missing
 - [verify-passes-damaged-object](verify-passes-damaged-object.md): An unpublished copy hid a damaged object from `archive verify`
 - [verify-rejects-previous-release-backup](verify-rejects-previous-release-backup.md): A backup's abandoned objects are not ignored if release 0.3.0 did the restore
 
@@ -216,25 +282,38 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [accept-loss-aborts](accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
 - [accept-loss-skips-empty-chronicle](accept-loss-skips-empty-chronicle.md): `accept-loss` skipped a chronicle whose stories were all deleted
 - [accept-loss-with-cut-merger](accept-loss-with-cut-merger.md): `accept-loss` timed out while one merger was cut off from etcd
+- [accept-loss-without-effect](accept-loss-without-effect.md): `accept-loss` succeeded without giving anything up
 - [acceptance-covers-later-loss](acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
+- [cached-id-page-outlives-accepted-loss](cached-id-page-outlives-accepted-loss.md): A cached page of ids outlived `accept-loss`
+- [damaged-pack-table-stays](damaged-pack-table-stays.md): A pack with a damaged table could be neither repaired nor given up
 - [delayed-acceptance](delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
 - [deletion-stuck-after-reopen](deletion-stuck-after-reopen.md): A story that was deleted during a partition's loss stayed `deleting`
+- [earlier-ids-need-archive-after-loss](earlier-ids-need-archive-after-loss.md): After a loss, the retries of all earlier ids needed the archive
 - [failed-catalog-read-reported-as-loss](failed-catalog-read-reported-as-loss.md): `status` reported intact files as lost while etcd was overloaded
 - [follow-reports-loss-early](follow-reports-loss-early.md): A follow reported `DATA_LOSS` before the intact events below the lost range
 - [future-id-stored-twice-after-reopening](future-id-stored-twice-after-reopening.md): A generated id from a clock that is ahead is stored twice after a reopening
 - [id-read-after-accepted-loss](id-read-after-accepted-loss.md): After `accept-loss`, a read by operation id was complete without a lost event
 - [id-read-omits-lost-range](id-read-omits-lost-range.md): A read by id omitted a lost range that a holder had indexed as empty
+- [large-run-table-reads-as-lost](large-run-table-reads-as-lost.md): An intact pack with a large run table was reported as lost
 - [long-window-after-loss](long-window-after-loss.md): After a loss, a long window blocked its story and its readers' appends
 - [lost-manifest](lost-manifest.md): A lost manifest blocked its story for good
+- [lost-node-judged-by-one-coordinator](lost-node-judged-by-one-coordinator.md): One coordinator's polls decided that a node was down
 - [lost-object-cannot-be-accepted](lost-object-cannot-be-accepted.md): `accept-loss` did not give up a lost archive object whose summary existed
 - [lost-registry-range-stops-retirement](lost-registry-range-stops-retirement.md): A chronicle whose registry had a lost range kept its deleted stories' keys
 - [lost-tombstone-of-retired-story](lost-tombstone-of-retired-story.md): A lost tombstone of a retired story failed every later read of its chronicle
+- [node-misses-accepted-loss](node-misses-accepted-loss.md): `accept-loss` succeeded although a node had missed it
+- [outdated-evidence-of-a-loss](outdated-evidence-of-a-loss.md): Three decisions about losses rested on outdated evidence
+- [outdated-merger-list-declares-loss](outdated-merger-list-declares-loss.md): An outdated list of mergers made intact files lost
+- [readers-keep-status-unhealthy](readers-keep-status-unhealthy.md): Readers of a lost range kept `status` unhealthy
+- [rebuilt-manifest-revives-given-up-pack](rebuilt-manifest-revives-given-up-pack.md): The rebuild of a manifest revived a pack that was given up
 - [reopen-returns-before-last-repair](reopen-returns-before-last-repair.md): The last `partition reopen` returned while another partition was being restored
 - [reopen-without-loss](reopen-without-loss.md): `partition reopen` without a loss gave up a later one
 - [resumed-follow-fails-before-loss](resumed-follow-fails-before-loss.md): A resumed follow failed with `DATA_LOSS` before its intact events
 - [selection-across-a-loss](selection-across-a-loss.md): `last` and `latest` omitted surviving events before a lost range
 - [stale-ids-after-accepted-loss](stale-ids-after-accepted-loss.md): A merger that was paused during `accept-loss` reported the given-up ids as stored
+- [stale-summary-after-accepted-loss](stale-summary-after-accepted-loss.md): A repeated summary was complete after `accept-loss`
 - [status-forgets-lost-object](status-forgets-lost-object.md): `status` forgot a lost object when its merger was removed
+- [untrimmed-id-outlives-accepted-loss](untrimmed-id-outlives-accepted-loss.md): Keepers answered "duplicate" for events that `accept-loss` had given up
 
 ## The stories of a read, and deletions
 
@@ -316,22 +395,32 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [archive-stall-blocks-last](archive-stall-blocks-last.md): Reads of a stalled archive blocked `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [builds-repeat-with-full-etcd](builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
+- [cancelled-drain-finishes-the-next](cancelled-drain-finishes-the-next.md): The report of a cancelled drain finished the next one
 - [creation-needs-merger](creation-needs-merger.md): Creating or deleting a story could need a merger
 - [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary was never deleted
 - [drain-after-reboot](drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
+- [drained-mergers-take-files](drained-mergers-take-files.md): Drained mergers took files again
 - [equal-timestamps](equal-timestamps.md): Many events at one timestamp made a merged story unreadable
 - [full-archive-prevents-repair](full-archive-prevents-repair.md): A full or hanging archive prevented repairs and drains
+- [healthy-with-one-mirror](healthy-with-one-mirror.md): `status` was healthy with one mirror of the metadata
 - [id-lookup-waits-for-lost-mergers](id-lookup-waits-for-lost-mergers.md): An id lookup waits for each lost merger
 - [idle-pack-outlives-retention](idle-pack-outlives-retention.md): The pack of an idle story spanned more than a quarter of its retention
 - [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
+- [late-put-makes-pack-young](late-put-makes-pack-young.md): A late PUT made a published pack young again
+- [lookup-waits-for-substitute-holder](lookup-waits-for-substitute-holder.md): An id lookup waited for a lost merger that was no holder
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
+- [merger-drain-ignores-zones](merger-drain-ignores-zones.md): The drain of a second zone's last merger stopped all merging
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [nearly-full-archive-stalls-deletions](nearly-full-archive-stalls-deletions.md): An archive without room for a snapshot deleted nothing
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
 - [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
+- [removal-lowers-failure-domain](removal-lowers-failure-domain.md): Removing a lost zone let one zone acknowledge events
+- [resharding-hides-stalled-build](resharding-hides-stalled-build.md): Resharding hid a build that never answered
+- [retry-needs-evicted-catalog-record](retry-needs-evicted-catalog-record.md): Without etcd, a retry failed if the mergers had evicted the story's record
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [segment-index-sizes](segment-index-sizes.md): A segment index dictated the size of allocations
+- [single-machine-tolerates-machine](single-machine-tolerates-machine.md): A single machine was said to tolerate the loss of a machine
 - [single-upload-copy-reported-after-reboot](single-upload-copy-reported-after-reboot.md): The status reports unpublished upload copies after a reboot of the only merger machine
 - [slow-archive-is-unhealthy](slow-archive-is-unhealthy.md): `status` was unhealthy with a slow archive
 - [slow-bucket-is-unhealthy](slow-bucket-is-unhealthy.md): `status` was never healthy if S3 took 330 ms per request
@@ -340,18 +429,25 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [unreported-single-copy](unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [uploads-repeat-with-full-etcd](uploads-repeat-with-full-etcd.md): Mergers repeated uploads while etcd refused writes
 - [uploads-repeat-without-etcd](uploads-repeat-without-etcd.md): Mergers repeated uploads while etcd was down
+- [zone-reported-before-files-move](zone-reported-before-files-move.md): `status` reported `zone` before the merged files had moved
 
 ## Replication, clocks and etcd
 
 - [accept-jump-on-last-machine](accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [cold-start-by-a-minority](cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
+- [deadlines-after-clock-step](deadlines-after-clock-step.md): After a step of the cluster time, a connected client's claim calls and appends fail
 - [delayed-first-clock-sample](delayed-first-clock-sample.md): A coordinator's delayed first sample shifted the cluster time
 - [denied-member-list](denied-member-list.md): `status` was never healthy if etcd denied the list of its members
+- [extended-deadline-reorders-after-handoff](extended-deadline-reorders-after-handoff.md): After a clock step and a handoff, a writer's event is stored behind a later one
+- [hung-reads-block-restart](hung-reads-block-restart.md): One keeper's hung reads stopped its partitions after a restart
 - [log-end-evidence](log-end-evidence.md): A shortened log could go unnoticed after a power loss
 - [outdated-story-cache](outdated-story-cache.md): A coordinator without etcd applied outdated retentions
+- [read-error-counted-as-loss](read-error-counted-as-loss.md): A read error that had ended counted as lost entries
 - [reads-without-etcd](reads-without-etcd.md): Without etcd and one merger, archived stories were unreadable
 - [repeated-registrations](repeated-registrations.md): Repeated ids stalled the keepers of a split story
+- [restart-loop-fills-partition-record](restart-loop-fills-partition-record.md): A keeper that restarted in a loop stopped its partitions for good
 - [retried-slow-leader-freeze](retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
+- [slow-disk-stops-two-keepers](slow-disk-stops-two-keepers.md): With one keeper down, slow fsyncs on another stopped all appends
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
@@ -365,28 +461,42 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [check-accepts-other-host](check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checker-misses-expiry-on-lagging-keeper](checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reported the reuse of an expired id as a duplicate
 - [client-input-edges](client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
+- [concurrent-appends-overloaded](concurrent-appends-overloaded.md): Concurrent appends above 256 MiB failed at once
 - [concurrent-node-removals](concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [corrupt-gzip-stream](corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
 - [dataclass-dict-payload](dataclass-dict-payload.md): A dataclass that subclasses `dict` got other bytes than in 0.4.0
 - [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [empty-endpoint](empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](empty-range-without-rights.md): A token without the read right got the verdict of an empty range
+- [event-stream-has-no-start-id](event-stream-has-no-start-id.md): An HTTP follow from `now` skipped events when it reconnected
+- [extreme-intervals-and-starts](extreme-intervals-and-starts.md): A long `tiers.collect_interval` overflowed, and the highest start hung a replay
+- [fields-and-order-of-summaries](fields-and-order-of-summaries.md): `fields` turned NaN into text, and rows without a run id sorted first
 - [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
+- [http-response-outlives-token](http-response-outlives-token.md): An HTTP read went on after its token had expired or been revoked
 - [http-slow-reader](http-slow-reader.md): An HTTP replay was cut off although its client read
 - [json-stream-not-streamed](json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [last-coordinator-removed](last-coordinator-removed.md): `node remove` removed the last coordinator
+- [last-skips-nan](last-skips-nan.md): A summary's `last` skipped NaN, so a diverged run ranked by its earlier loss
 - [late-administrative-requests](late-administrative-requests.md): A late attempt of an administrative call undid a later one
+- [later-lines-overtake-timeout](later-lines-overtake-timeout.md): After a timeout, `append --file` stored a run's later lines first
+- [long-corrupt-gzip-member](long-corrupt-gzip-member.md): A corrupt gzip member above 6 MiB stored altered events
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply could exceed 64 KiB
+- [mcp-summary-pages-skip-rows](mcp-summary-pages-skip-rows.md): The pages of an MCP summary skipped retained rows
 - [mcp-unanswered-requests](mcp-unanswered-requests.md): The MCP server did not answer batches, fractional ids and invalid JSON
 - [mcp-unparsed-request](mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [node-removal-stops](node-removal-stops.md): A `node remove` that timed out did not continue
+- [ordered-sets-sorted](ordered-sets-sorted.md): `dict.keys()` in a payload was sorted, and `values()` was not
+- [otlp-drops-records](otlp-drops-records.md): OTLP dropped records with status 200
 - [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
+- [raw-status-hides-valid-lines](raw-status-hides-valid-lines.md): `format=raw` gave a status that shippers drop for a batch with valid lines
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
+- [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
+- [revocation-evicts-other-tokens](revocation-evicts-other-tokens.md): Any revocation made nodes forget the other idle tokens
 - [simulated-operator-omits-accept-jump](simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulation-cpu-limit](simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
 - [slow-uplink-resends-events](slow-uplink-resends-events.md): A slow or long link made a writer resend its events until they timed out
@@ -396,3 +506,4 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token
+- [web-page-misstates-data](web-page-misstates-data.md): The page showed stale, expired or deleted data as complete, and ranked unlike a summary
