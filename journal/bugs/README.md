@@ -29,6 +29,7 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [restore-refills-complete-range](restore-refills-complete-range.md): A restore with clocks behind refills ranges that were read as complete
 - [shared-writers-block-other-clients](shared-writers-block-other-clients.md): One HTTP client's requests make other clients' fail
 - [zone-faults-fail-calls](zone-faults-fail-calls.md): Some faults of one zone make other zones' calls fail
+- [claims-refused-after-acceptance](claims-refused-after-acceptance.md): Claims stay refused after a successful `accept-loss`
 
 ## Expiry and id reuse
 
@@ -135,6 +136,7 @@ The client keeps durable queues in directories that other processes change.
 - [rehearsal-takes-spool](rehearsal-takes-spool.md): The rehearsal of a restore took the original cluster's spooled events
 - [sent-leftovers-reported-as-lost](sent-leftovers-reported-as-lost.md): A writer raised `DATA_LOSS` for leftovers that another process had sent
 - [shared-refusal-file](shared-refusal-file.md): Two users shared one file of refused events
+- [spool-ancestors-not-synced](spool-ancestors-not-synced.md): A flush did not sync the name of a new spool directory
 - [spool-backlog-in-busy-story](spool-backlog-in-busy-story.md): A spool could not send its backlog to a busy story
 - [spool-backlog-not-synced](spool-backlog-not-synced.md): A spool with a backlog was not synced while acknowledgements arrived
 - [spool-copy-ignored-after-removal](spool-copy-ignored-after-removal.md): A sender skipped leftovers if their spool is replaced by a copy and the original is removed
@@ -280,6 +282,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 Losses are recorded in several copies, which are compared by time. See [lost-ranges](../lost-ranges.md).
 
 - [accept-loss-aborts](accept-loss-aborts.md): `story accept-loss '*'` stopped at a deleted story
+- [accept-loss-restarts-its-pass](accept-loss-restarts-its-pass.md): `accept-loss '*'` never finished with many stories
 - [accept-loss-skips-empty-chronicle](accept-loss-skips-empty-chronicle.md): `accept-loss` skipped a chronicle whose stories were all deleted
 - [accept-loss-with-cut-merger](accept-loss-with-cut-merger.md): `accept-loss` timed out while one merger was cut off from etcd
 - [accept-loss-without-effect](accept-loss-without-effect.md): `accept-loss` succeeded without giving anything up
