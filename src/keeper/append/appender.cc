@@ -321,6 +321,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
       shard.ids->load_surviving_ids(partition_.keeper.session, shard.record, partition_clock);
     check_storage(append, shard, refusals);
   }
+  if (may_store) append.defer_after_lost_original(shard, refusals);
   // Each stamp raises the partition clock by one nanosecond.
   if (const std::optional<Timestamp>& bound = call.request.stamp_bound;
       bound && may_store && std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {

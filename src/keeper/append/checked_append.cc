@@ -199,6 +199,18 @@ bool CheckedAppend::check_lost_ids(const StoredShard& shard, Timestamp partition
   return is_deferring;
 }
 
+void CheckedAppend::defer_after_lost_original(const StoredShard& shard, EventRefusals& refusals) const {
+  if (!call_.request.waits_for_reopening) return;
+  const std::vector<CheckedId>& ids = id_check_.get_ids();
+  const auto lost_id = std::ranges::find_if(
+      ids, [](const CheckedId& id) { return id.original && id.original->content_checksum == kLostContentChecksum; });
+  if (lost_id == ids.end()) return;
+  const auto lost_index = static_cast<size_t>(lost_id - ids.begin());
+  refusals.interrupt_sequence();
+  refusals.defer_events(make_unavailable_rejection("an earlier event's id may belong to an unreadable range"),
+                        [&](size_t index) { return index > lost_index && is_new_event(shard, index); });
+}
+
 AppendOutcome CheckedAppend::decide_outcome(const StoredShard& shard, size_t index, const AppendReply& bounds,
                                             Proposer& proposer) const {
   const auto horizon = call_.request.retry_horizons.find(static_cast<uint32_t>(index));

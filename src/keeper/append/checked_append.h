@@ -65,6 +65,8 @@ class CheckedAppend {
   // Checks the new events whose ids may belong to a lost range. While a merger may still publish an event's original,
   // defers it and all later new events, and returns true.
   bool check_lost_ids(const StoredShard& shard, Timestamp partition_clock, EventRefusals& refusals) const;
+  // A spool sends an event with kOriginalLost again, so this defers the new events and the requests that follow it.
+  void defer_after_lost_original(const StoredShard& shard, EventRefusals& refusals) const;
 
   // Decides every event's outcome, reserves the ids of the accepted ones, and passes them to `proposer`.
   Decision store_events(const StoredShard& shard, Timestamp partition_clock, const EventRefusals& refusals,

@@ -29,7 +29,9 @@ class EventRefusals {
     return statuses_.empty() ? std::nullopt : statuses_[index];
   }
   // Returns whether the writer's next request would overtake an event that may be sent again.
-  bool interrupts_sequence() const { return refusal_ || deferral_; }
+  bool interrupts_sequence() const { return refusal_ || deferral_ || is_interrupted_; }
+  // For an event that has no refusal, but that the writer will send again.
+  void interrupt_sequence() { is_interrupted_ = true; }
 
   // Answers the request and returns true if all of its events have the same refusal. That needs no commit.
   bool try_refuse_request(const Responder<AppendReply>& responder) const {
@@ -67,6 +69,7 @@ class EventRefusals {
   std::optional<Error> claim_refusal_;
   std::optional<Error> refusal_;
   std::optional<Rejection> deferral_;
+  bool is_interrupted_ = false;
 };
 
 }  // namespace storylog::keeper

@@ -90,6 +90,45 @@ TEST_F(ArchiveLoss, LostObjectFailsOnlyTheRetriesOfItsOwnGeneratedIds) {
   EXPECT_EQ(append_ids({"lost"}).at(0)->timestamp, lost_timestamp);
 }
 
+// The parameter is whether the later event is in a request of its own.
+struct SpooledArchiveLoss : ArchiveLoss, testing::WithParamInterface<bool> {};
+
+TEST_P(SpooledArchiveLoss, NoEventOvertakesOneWhoseIdCannotBeChecked) {
+  start_cluster();
+  simulator_.run_for(10s);
+  append_events();
+  const std::string generated_id(decode_event_record(expected_records_.data()).operation_id);
+  wait_until_archived();
+  erase_objects(get_object_key());
+  restart_nodes();
+  StoryWriterOptions options;
+  options.shares_deadline = options.waits_for_reopening = true;
+  options.should_stop = [](ErrorCode code) { return code == ErrorCode::kDataLoss; };
+  StoryWriter writer(*session_, kStoryPath, options);
+  std::map<std::string, AppendResult> results;
+  const auto append_id = [&](const std::string& id) {
+    writer.append_event({.operation_id = id}, [&, id](const AppendResult& result) { results.emplace(id, result); });
+  };
+  append_id("first");
+  ASSERT_TRUE(simulator_.run_until([&] { return results.size() == 1; }));
+  append_id("earlier");
+  append_id(generated_id);
+  if (GetParam()) {
+    writer.flush_events();
+    simulator_.run_for(10us);
+  }
+  append_id("later");
+  writer.flush_events();
+  ASSERT_TRUE(simulator_.run_until([&] { return results.size() == 4; }));
+  EXPECT_TRUE(results.at("earlier"));
+  ASSERT_FALSE(results.at(generated_id));
+  EXPECT_EQ(results.at(generated_id).error().code, ErrorCode::kDataLoss);
+  EXPECT_FALSE(results.at("later"));
+  EXPECT_FALSE(append_ids({"later"}).at(0)->duplicate);
+}
+
+INSTANTIATE_TEST_SUITE_P(Requests, SpooledArchiveLoss, testing::Bool());
+
 TEST_F(ArchiveLoss, DamagedBlockFailsNoRetryOfAGeneratedIdInALaterBlockOfItsPack) {
   options_.archive_after = 2min;
   start_cluster();
