@@ -1,4 +1,6 @@
 // Disks whose syncs take longer than the follower timeout.
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -39,6 +41,20 @@ TEST_P(SlowDiskTest, ReturningKeeperEndsTheDelay) {
   start_keeper(2);
   simulator_.run_for(15s);
   EXPECT_LT(measure_freeze(10s), 500ms);
+}
+
+TEST_P(SlowDiskTest, KnownIssueReturningKeeperEndsAnAttemptOfTheSlowOne) {
+  get_machine(3).kill_processes();
+  get_machine(GetParam()).get_disk().get_faults().job_latency = {8000ms, 8100ms};
+  Duration max_freeze{};
+  for (const Duration downtime : {4s, 8s, 12s, 16s}) {
+    simulator_.run_for(60s);
+    get_machine(2).kill_processes();
+    simulator_.run_for(downtime);
+    start_keeper(2);
+    max_freeze = std::max(max_freeze, measure_freeze(60s));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_freeze, 5s), "max_freeze");
 }
 
 INSTANTIATE_TEST_SUITE_P(Keepers, SlowDiskTest, testing::Values(0, 1));
