@@ -6,16 +6,19 @@ namespace storylog::keeper {
 
 Duration LeaseClock::advance_clock() {
   constexpr Duration kMaxDelay = 1s;
+  constexpr Duration kMaxCommitLag = 4s;
   KeeperContext& keeper = partition_.keeper;
   const MonotonicTime now = keeper.node.runtime.get_monotonic_time();
   const Duration step = now - std::exchange(step_time_, now);
   const Duration commit_lag = keeper.node.clock.get_time() - partition_.state.get_clock();
-  const bool is_stalled = step > kMaxDelay || commit_lag > kMaxDelay;
+  if (std::exchange(committed_clock_, partition_.state.get_clock()) != partition_.state.get_clock()) commit_time_ = now;
+  // With slow disks, the lag exceeds kMaxDelay before every commit, although all renewals succeed.
+  const bool is_committing = commit_time_ && now - *commit_time_ <= kMaxDelay;
+  const bool is_stalled = step > kMaxDelay || commit_lag > (is_committing ? kMaxCommitLag : kMaxDelay);
   unconfirmed_time_ = is_stalled ? 0ns : unconfirmed_time_ + step;
-  if (is_stalled || commit_lag >= peak_lag_ || now - peak_time_ > kMaxDelay) {
-    peak_lag_ = is_stalled ? 0ns : commit_lag;
-    peak_time_ = now;
-  }
+  while (!peak_lags_.empty() && (is_stalled || peak_lags_.back().commit_lag <= commit_lag)) peak_lags_.pop_back();
+  while (!peak_lags_.empty() && now - peak_lags_.front().time > kMaxDelay) peak_lags_.pop_front();
+  if (!is_stalled) peak_lags_.push_back({now, commit_lag});
   keeper.claims.coordinator_probe.continue_probing(/*is_leader=*/true);
   const CoordinatorProbe::Period period = keeper.claims.coordinator_probe.get_available_period();
   unconfirmed_time_ = std::min(unconfirmed_time_, now - period.start);
@@ -26,7 +29,8 @@ Duration LeaseClock::advance_clock() {
 }
 
 Duration LeaseClock::get_commit_delay() const {
-  return peak_lag_ > 2 * partition_.keeper.options.replication.idle_interval ? peak_lag_ : 0ns;
+  const Duration peak_lag = peak_lags_.empty() ? 0ns : peak_lags_.front().commit_lag;
+  return peak_lag > 2 * partition_.keeper.options.replication.idle_interval ? peak_lag : 0ns;
 }
 
 }  // namespace storylog::keeper

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <optional>
+
 #include "keeper/partition_context.h"
 #include "keeper/state/proposer.h"
 
@@ -12,7 +15,7 @@ class LeaseClock {
   LeaseClock(PartitionContext& partition, Proposer& proposer) : partition_(partition), proposer_(proposer) {}
 
   // Adds elapsed time once a coordinator has answered a later request, and once the commit delay has passed. Drops it
-  // if the coordinators or the log were silent for a second in between.
+  // if the coordinators or the log were silent for a second in between, or the commit lag exceeded 4 s.
   Duration advance_clock();
   // Returns the time before the last advance_clock call that may still be added.
   Duration get_unconfirmed_time() const { return unconfirmed_time_; }
@@ -21,12 +24,18 @@ class LeaseClock {
   Duration get_commit_delay() const;
 
  private:
+  struct LagSample {
+    MonotonicTime time;
+    Duration commit_lag;
+  };
+
   PartitionContext& partition_;
   Proposer& proposer_;
   Duration unconfirmed_time_{};
   MonotonicTime step_time_ = partition_.keeper.node.runtime.get_monotonic_time();
-  Duration peak_lag_{};
-  MonotonicTime peak_time_;
+  Timestamp committed_clock_ = partition_.state.get_clock();
+  std::optional<MonotonicTime> commit_time_;  // When `committed_clock_` last changed.
+  std::deque<LagSample> peak_lags_;           // Of the last second. Each is higher than all later samples.
 };
 
 }  // namespace storylog::keeper
