@@ -19,3 +19,7 @@ so the shard's record bounds the fences of all finished claims, and takes of cla
 wait for up to 35 s. The shard's record is logged about every 5 s while fenced claims finish.
 
 **Tests.** `ClaimRenewalTest.ShorterRetentionEndsNoLease` and `ShorterRetentionLiftsNoFence`.
+
+**Regression.** A reviewer found that new claims and listings timed out after `set-retention 20s` with 60,000 held claims. Each batch of extensions scanned from the first entry, so a pass was quadratic, and once
+it took half the retention, the first entries were due again and it never ended. A pass now continues after the last extended id, with the cutoff of its start. A final scan in one task extends what is still below that cutoff.
+A call that needs the cutoff waits for at most two passes. The test is `ClaimRenewalTest.CallsSucceedWhileExtensionsTakeLongerThanTheRetention`.

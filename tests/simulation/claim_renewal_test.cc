@@ -45,6 +45,25 @@ TEST_F(ClaimRenewalTest, ShorterRetentionEndsNoLease) {
   wait_for_takeover(3s);
 }
 
+TEST_F(ClaimRenewalTest, CallsSucceedWhileExtensionsTakeLongerThanTheRetention) {
+  constexpr int kClaimCount = 3000;
+  create_story();
+  for (int index = 0; index < kClaimCount; ++index, simulator.run_for(100us))
+    start_call({.claim_id = std::to_string(index), .lease = 1min}, 10s);
+  simulator.run_for(1s);
+  call_coordinator(SetRetentionRequest{kPath, 1s});
+  // The leader stores one batch of 128 extensions in each period.
+  SimulatedProcess& leader = *cluster.get_host(get_route().keepers.front().name).process;
+  const PeriodicTimer pause_timer(session.get_runtime(), 50ms, [&] {
+    leader.resume();
+    session.schedule_task(1ms, [&leader] { leader.pause(); });
+  });
+  simulator.run_for(4s);
+  EXPECT_THAT(run_call({.lease = 400ms}), HasVerdict(kApplied));
+  EXPECT_THAT(run_call({.claim_id = "999", .owner = "second"}), HasVerdict(kTaken));
+  EXPECT_GE(list_claims({.states = {ClaimState::kHeld}}).claims.size(), kClaimCount);
+}
+
 TEST_F(ClaimRenewalTest, ShorterRetentionLiftsNoFence) {
   create_story();
   for (const ClaimAction action : {kRelease, kFinish}) {

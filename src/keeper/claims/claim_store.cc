@@ -208,8 +208,8 @@ void ClaimStore::finish_full_load(LoadedClaims claims) {
   summary_.awaits_first_call =
       !has_call_ && claims.last_legacy_at != Timestamp() && !claims.table.get_entries().empty();
   table_ = std::move(claims.table);
-  if (cutoff > table_.get_min_retention_start())
-    extend_endangered_leases(status_.retention.value_or(Duration::max()), cutoff);
+  if (std::string last_extended_id; cutoff > table_.get_min_retention_start())
+    extend_endangered_leases(status_.retention.value_or(Duration::max()), cutoff, last_extended_id);
   table_.remove_ended_claims(cutoff);
   has_unaccepted_range_ = !is_loss_accepted(claims);
   const bool is_migrating = may_migrate_ && can_start_migration() && !has_unaccepted_range_;
@@ -326,11 +326,12 @@ void ClaimStore::run_maintenance() {
   refresh_cutoff([](std::optional<Duration> /*retention*/) {});
 }
 
-bool ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff) {
+bool ClaimStore::extend_endangered_leases(Duration retention, Timestamp cutoff, std::string& last_extended_id) {
   std::vector<ClaimRecord> records;
   do {
     const ClaimTime time = read_clocks();
-    records = table_.list_endangered_leases(retention, cutoff, time, summary_.is_lease_clock_stopped);
+    records = table_.list_endangered_leases(retention, cutoff, time, summary_.is_lease_clock_stopped, last_extended_id);
+    if (!records.empty()) last_extended_id = records.back().id;
     for (ClaimRecord& record : records) {
       if (is_full_load_) {
         const Timestamp stored_at = table_.get_entries().at(record.id).stored_at;
@@ -372,17 +373,24 @@ void ClaimStore::refresh_cutoff(std::function<void(std::optional<Duration>)> cal
 
 void ClaimStore::apply_status() {
   if (!is_open()) return;
-  const auto run_waiters = [this](std::optional<Duration> retention) {
-    for (const auto& waiter : std::exchange(cutoff_waiters_, {})) waiter(retention);
-  };
-  if (is_full_load_ ? state_ == State::kMigrating : state_ != State::kReady) return run_waiters(std::nullopt);
-  const Duration retention = status_.retention.value_or(Duration::max());
-  const Timestamp cutoff = std::max(status_.expired_through, summary_.expired_through);
+  if (!status_update_) status_update_ = StatusUpdate{.status = status_, .waiters = std::exchange(cutoff_waiters_, {})};
+  StatusUpdate& update = *status_update_;
+  if (is_full_load_ ? state_ == State::kMigrating : state_ != State::kReady) return finish_status_update(std::nullopt);
+  const Duration retention = update.status.retention.value_or(Duration::max());
+  const Timestamp cutoff = std::max(update.status.expired_through, summary_.expired_through);
   if (needs_extensions_ || cutoff > table_.get_min_retention_start()) {
     // A cutoff is ahead of this leader only if its clock is behind.
     if (cutoff > leader_.partition.log.advance_clock() || (state_ == State::kReady && !can_allocate_stamp()))
-      return run_waiters(std::nullopt);
-    if (!extend_endangered_leases(retention, cutoff))
+      return finish_status_update(std::nullopt);
+    const bool is_partial_scan = !update.last_extended_id.empty();
+    const bool has_reached_end = extend_endangered_leases(update.has_scanned_table ? Duration::max() : retention,
+                                                          cutoff, update.last_extended_id);
+    // Entries change between tasks, so only a task that has scanned all of them may apply the cutoff.
+    if (has_reached_end && is_partial_scan) {
+      update.last_extended_id.clear();
+      update.has_scanned_table = true;
+    }
+    if (!has_reached_end || is_partial_scan)
       return extension_timer_->start(kExtensionBatchInterval, [this] { apply_status(); });
     needs_extensions_ = false;
   }
@@ -391,7 +399,13 @@ void ClaimStore::apply_status() {
     log_summary();
   }
   table_.remove_ended_claims(cutoff);
-  run_waiters(retention);
+  finish_status_update(retention);
+}
+
+void ClaimStore::finish_status_update(std::optional<Duration> retention) {
+  const StatusUpdate update = std::exchange(status_update_, std::nullopt).value();
+  if (!cutoff_waiters_.empty()) extension_timer_->start(kExtensionBatchInterval, [this] { apply_status(); });
+  for (const CutoffCallback& waiter : update.waiters) waiter(retention);
 }
 
 std::optional<size_t> ClaimStore::get_eviction_limit() const {

@@ -105,6 +105,16 @@ class ClaimStore {
     kReady,
   };
 
+  using CutoffCallback = std::function<void(std::optional<Duration>)>;
+
+  // The application of one status. It ignores later ones, so that it ends even if it takes longer than the retention.
+  struct StatusUpdate {
+    StoryStatus status;
+    std::vector<CutoffCallback> waiters;
+    std::string last_extended_id;    // The scan for endangered leases continues above it.
+    bool has_scanned_table = false;  // Further scans extend only the claims below the cutoff.
+  };
+
   static constexpr size_t kCachedRecordCount = 256;
 
   const ShardRecord& get_record() const { return *leader_.proposer.find_shard(shard_); }
@@ -130,13 +140,14 @@ class ClaimStore {
   size_t get_max_table_bytes() const { return leader_.partition.keeper.options.claim_table_bytes / 2; }
   bool can_store_events() const;
   void update_lease_clock();
-  // Applies `status_`, in several tasks if many claims need an extension, and then runs `cutoff_waiters_`.
+  // Starts or continues `status_update_`, which takes several tasks if many claims need an extension.
   void apply_status();
+  void finish_status_update(std::optional<Duration> retention);
   // Stores a checkpoint that extends each claim which `retention` would end during its lease or fence. It ignores
   // quotas and back pressure, which are what pauses a lease, and stores at most two events for a claim in each
   // retention period. Returns false if it must be called again in a later task. The table of a full load changes only
-  // in memory, because the next full load extends the same claims.
-  bool extend_endangered_leases(Duration retention, Timestamp cutoff);
+  // in memory, because the next full load extends the same claims. Starts above `last_extended_id`, and raises it.
+  bool extend_endangered_leases(Duration retention, Timestamp cutoff, std::string& last_extended_id);
   // Requires that `partition_clock` was read after the lease clock was advanced.
   ClaimTime make_claim_time(Timestamp partition_clock) const;
   void log_summary();
@@ -157,7 +168,9 @@ class ClaimStore {
   bool has_call_ = false;              // require_table has been called.
   bool is_requested_ = false;          // That or request_table has been called.
   StoryStatus status_;                 // The last one that refresh_cutoff has received.
-  std::vector<std::function<void(std::optional<Duration>)>> cutoff_waiters_;  // Until `status_` is applied.
+  // These wait for the update of `status_`, which starts after `status_update_`.
+  std::vector<CutoffCallback> cutoff_waiters_;
+  std::optional<StatusUpdate> status_update_;
   MonotonicTime load_end_time_;
   MonotonicTime required_time_;     // Of the last start_needed_load call.
   std::string delay_cause_;         // The last failure of the load or migration.

@@ -191,10 +191,10 @@ bool ClaimTable::has_unconfirmed_expiry(ClaimTime time) const {
 }
 
 std::vector<ClaimRecord> ClaimTable::list_endangered_leases(Duration retention, Timestamp cutoff, ClaimTime time,
-                                                            bool is_clock_stopped) const {
+                                                            bool is_clock_stopped, std::string_view start_after) const {
   std::vector<ClaimRecord> records;
-  for (const auto& [claim_id, entry] : entries_) {
-    const ClaimRecord& record = entry.record;
+  for (auto entry = entries_.upper_bound(start_after); entry != entries_.end(); ++entry) {
+    const ClaimRecord& record = entry->second.record;
     const Duration age = time.partition_clock - record.get_retention_start();
     const bool is_below_cutoff = record.get_retention_start() < cutoff;
     if (age <= retention / 2 && !is_below_cutoff) continue;

@@ -89,9 +89,10 @@ class ClaimTable {
   bool has_unconfirmed_expiry(ClaimTime time) const;
   // Returns claims that a story with `retention` would end during their lease or fence, once half of it has passed.
   // While the lease clock is stopped, that may be any claim with a running lease. `cutoff` can be that of an earlier,
-  // shorter retention, so a running lease that it would end is returned at any age.
+  // shorter retention, so a running lease that it would end is returned at any age. Examines only the ids above
+  // `start_after`, in order.
   std::vector<ClaimRecord> list_endangered_leases(Duration retention, Timestamp cutoff, ClaimTime time,
-                                                  bool is_clock_stopped) const;
+                                                  bool is_clock_stopped, std::string_view start_after) const;
   // Returns an upper bound on the number of entries that list_claims examines, or any number above `max_count`.
   size_t count_candidates(const ListClaimsRequest& request, ClaimTime time, size_t max_count) const;
   // Sets `claims`, `has_more` and `pending_claim_ids`.
