@@ -115,6 +115,7 @@ TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAroundTheExpiry) {
   call_coordinator(CreateStoryRequest{kStory, {.retention = 2s}});
   constexpr int kRoundCount = 40;
   int finish_count = 0;
+  int intermediate_expiry_count = 0;
   for (int round = 0; round < kRoundCount; ++round) {
     claim_id = fmt::format("job-{}", round);
     ASSERT_TRUE(take_claim(first, "first")->won);  // Only its expiry frees a claim without a lease.
@@ -125,8 +126,15 @@ TEST_F(ClaimExpiryTest, EitherAFinishOrAConcurrentTakeSucceedsAroundTheExpiry) {
       finish.emplace(update_claim(first, ClaimAction::kFinish));
     });
     ASSERT_TRUE(take) << take.error().message;
-    ASSERT_NE(take->won, finish.value().has_value()) << "round=" << round;
-    finish_count += take->won ? 0 : 1;
+    ASSERT_FALSE(take->won && finish.value().has_value()) << "round=" << round;
+    finish_count += finish.value().has_value() ? 1 : 0;
+    if (take->won || finish.value().has_value()) continue;
+    // The cutoff has passed the claim after the take and before the finish, which are a few milliseconds apart.
+    ASSERT_EQ(++intermediate_expiry_count, 1) << "round=" << round;
+    EXPECT_EQ(take->owner, "first");
+    EXPECT_EQ(finish.value().error().code, ErrorCode::kLeaseLost);
+    EXPECT_GT(call_coordinator(DescribeStoryRequest{kStory}).layout.expired_through, take->timestamp);
+    EXPECT_TRUE(take_claim(second, "second")->won);
   }
   EXPECT_GT(finish_count, 0);
   EXPECT_LT(finish_count, kRoundCount);
