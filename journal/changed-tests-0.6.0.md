@@ -45,6 +45,9 @@ The review was by reading only: it built nothing and ran no test or mutation. Te
 
 Two were made stricter again afterwards. `MergerMachineReboot` keeps the files that a power loss brings back, and allows no other. The second flush of `test_a_spool_on_a_full_disk_drains_past_refused_events` may report only the earlier refusals.
 
+`ClaimExpiryTest.EitherAFinishOrAConcurrentTakeSucceedsAroundTheExpiry` failed in one of its 40 rounds, in which neither call succeeded. A trace showed that the cutoff rose in the 6 ms between the take's status and the finish's:
+the take saw a held claim, the claim expired, and the finish was refused. That order is correct, and 0.5.0 has it too. The test now allows one such round, and requires that the next take wins. Two successes still fail it.
+
 ## Arguments
 
 **[A corrupt copy with a healthy status](bugs/single-machine-tolerates-machine.md) has no fix: agreed.** Only a read finds silent corruption, and a byte can change after any read.
