@@ -65,6 +65,16 @@ TEST_F(ReplayTest, UpToNowNeverSettlesForAReplicaThatLacksAcknowledgedEvents) {
   EXPECT_EQ(read->get_error_code(), ErrorCode::kUnavailable);
 }
 
+TEST_F(ReplayTest, WaitsForItsRangeAfterALateResolutionOfNow) {
+  append_events(5);
+  for (auto& keeper : cluster.keepers) keeper.error = Error{ErrorCode::kUnavailable, "unavailable"};
+  const auto read = start_read(ReplayOptions{.wait = 1s});
+  simulator.run_for(3s);
+  for (auto& keeper : cluster.keepers) keeper.error.reset();
+  wait_until_finished(*read);
+  expect_complete(*read);
+}
+
 TEST_F(ReplayTest, StaysIncompleteOnceAPageHasPassedClosedThrough) {
   append_events(10);
   const auto read = start_read(ReplayOptions{.wait = 0s, .page_bytes = 1});

@@ -274,9 +274,6 @@ void ReadPlanner::refresh_layouts() {
 }
 
 void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& reply) {
-  // A late reply must not use up the time that the range has to close.
-  if (specification_.wait)
-    plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
   if (is_unanswered(reply)) return cancel_refresh();
   --refresh_count_;
   // A read of an empty range may send no other request that checks the token.
@@ -328,7 +325,11 @@ void ReadPlanner::resolve_now() {
 }
 
 void ReadPlanner::finish_if_resolved() {
-  if (now_ && refresh_count_ == 0) finish_planning(set_range(*now_));
+  if (!now_ || refresh_count_ > 0) return;
+  // A late layout or a late `now` must not use up the time that the range has to close.
+  if (specification_.wait)
+    plan_.parameters.wait_deadline = session_.get_runtime().get_monotonic_time() + *specification_.wait;
+  finish_planning(set_range(*now_));
 }
 
 Result<void> ReadPlanner::set_range(Timestamp now) {
