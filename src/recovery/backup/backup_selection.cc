@@ -26,9 +26,9 @@ bool may_descend_from(const ArchiveIdentity& archive, const Lineage& lineage) {
          std::ranges::count(archive.record->recoveries, lineage.last_restore) > 0;
 }
 
-// Returns whether a lineage from which the archive's was restored has made a backup after the archive's first one.
-// The archive is then a rehearsal's, and does not tell which of the two is meant. `backups` is sorted by age.
-Result<bool> has_ancestor_continued(ObjectStore& location, const std::vector<ListedBackup>& backups,
+// Returns whether the archive's cluster was restored, and another lineage has made a backup after its first one. The
+// archive may then be a rehearsal's, and does not tell which is meant. `backups` is sorted by age.
+Result<bool> has_concurrent_lineage(ObjectStore& location, const std::vector<ListedBackup>& backups,
                                     const ArchiveIdentity& archive) {
   if (!archive.record || !archive.record->last_restore) return false;
   bool has_own_backup = false;
@@ -39,7 +39,7 @@ Result<bool> has_ancestor_continued(ObjectStore& location, const std::vector<Lis
     if (!lineage) return make_unknown_latest_error(name, lineage.error());
     if (archive.may_have_lineage(*lineage)) {
       has_own_backup = true;
-    } else if (has_own_backup && may_descend_from(archive, *lineage)) {
+    } else if (has_own_backup) {
       return true;
     }
   }
@@ -51,8 +51,8 @@ Result<std::string> select_latest_backup(ObjectStore& location, const std::vecto
                                          const ArchiveIdentity& archive) {
   const auto is_same_cluster = [&](const ListedBackup& backup) { return backup.manifest.cluster == archive.cluster; };
   const bool has_same_cluster = std::ranges::any_of(backups, is_same_cluster);
-  const Result<bool> is_rehearsal = has_ancestor_continued(location, backups, archive);
-  if (!is_rehearsal) return is_rehearsal.error();
+  const Result<bool> may_be_rehearsal = has_concurrent_lineage(location, backups, archive);
+  if (!may_be_rehearsal) return may_be_rehearsal.error();
   std::map<Lineage, std::string> latest_names;
   for (size_t index = backups.size(); index-- > 0;) {
     const auto& [name, manifest] = backups[index];
@@ -60,7 +60,7 @@ Result<std::string> select_latest_backup(ObjectStore& location, const std::vecto
     const Result<Lineage> lineage = read_lineage(location, manifest);
     if (!lineage && !latest_names.empty() && is_object_lost(lineage.error())) continue;
     if (!lineage) return make_unknown_latest_error(name, lineage.error());
-    if (has_same_cluster && archive.record && !*is_rehearsal && archive.may_have_lineage(*lineage)) return name;
+    if (has_same_cluster && archive.record && !*may_be_rehearsal && archive.may_have_lineage(*lineage)) return name;
     latest_names.try_emplace(*lineage, name);
   }
   if (latest_names.size() == 1 && may_descend_from(archive, latest_names.begin()->first))

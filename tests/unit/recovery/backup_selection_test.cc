@@ -56,6 +56,13 @@ TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingOnceTheOriginalHasC
   EXPECT_EQ(*find_latest({{1}, original_}), original_name);
 }
 
+TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingOnceTheOriginalWasRestoredToo) {
+  make_backup_at(100, original_);
+  make_backup_at(110, rehearsal_);
+  const std::string name = make_backup_at(120, {.id = {1}, .recoveries = {{8}}, .last_restore = {8}});
+  EXPECT_THAT(find_latest({{1}, rehearsal_}), FailsWith(ErrorCode::kInvalidArgument, name));
+}
+
 TEST_F(BackupSelectionTest, LineageWithoutABackupFallsBackOnlyToItsAncestor) {
   const std::string name = make_backup_at(100, original_);
   EXPECT_EQ(*find_latest({{1}, rehearsal_}), name);
