@@ -47,6 +47,10 @@ Two were made stricter again afterwards. `MergerMachineReboot` keeps the files t
 
 `ClaimExpiryTest.EitherAFinishOrAConcurrentTakeSucceedsAroundTheExpiry` failed in one of its 40 rounds, in which neither call succeeded. A trace showed that the cutoff rose in the 6 ms between the take's status and the finish's:
 the take saw a held claim, the claim expired, and the finish was refused. That order is correct, and 0.5.0 has it too. The test now allows one such round, and requires that the next take wins. Two successes still fail it.
+A second reader agreed, also with the cases of `test_run_supervision.py` that follow the return of `run` to 0.5.0's behaviour after a success.
+
+Two changes have had no second reader. `IdleMergerListsPacksAndSharedObjectsOncePerInterval` allows the six listings that [the search for temporary objects](bugs/erased-events-stay-in-copies.md) costs in its 20 intervals.
+`test_campaign_survives_kills_and_an_outage` finds the job below the watchdog, which now starts it.
 
 ## Arguments
 

@@ -26,7 +26,7 @@ def kill_launcher(agent):
     """Kills the agent's `storylog run` once it has a watchdog and a job. Returns whether it did."""
     with contextlib.suppress(FileNotFoundError, ProcessLookupError):
         for launcher_id in list_children(agent.pid):
-            if len(list_children(launcher_id)) == 2:
+            if any(list_children(watchdog_id) for watchdog_id in list_children(launcher_id)):
                 os.kill(launcher_id, signal.SIGKILL)
                 return True
     return False

@@ -145,8 +145,8 @@ TEST_F(ArchiveStatus, IdleMergerListsPacksAndSharedObjectsOncePerInterval) {
   simulator_.run_for(1min);
   const size_t initial_count = store_.get_listing_count();
   simulator_.run_for(20 * options_.collect_interval);
-  // Every tenth interval also lists the stories with id files.
-  EXPECT_LE(store_.get_listing_count() - initial_count, 43 * scenario_.merger_count);
+  // Every tenth interval also lists the stories with id files, and every 16th three prefixes of temporary objects.
+  EXPECT_LE(store_.get_listing_count() - initial_count, (43 + 2 * 3) * scenario_.merger_count);
 }
 
 TEST_F(ArchiveStatus, StatusNamesAMergedFileThatBothHoldersHaveLost) {
