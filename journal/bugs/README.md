@@ -481,6 +481,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [last-coordinator-removed](last-coordinator-removed.md): `node remove` removed the last coordinator
 - [last-skips-nan](last-skips-nan.md): A summary's `last` skipped NaN, so a diverged run ranked by its earlier loss
 - [late-administrative-requests](late-administrative-requests.md): A late attempt of an administrative call undid a later one
+- [late-now-uses-up-wait](late-now-uses-up-wait.md): A replay to `now` was incomplete if `now` took long to resolve
 - [later-lines-overtake-timeout](later-lines-overtake-timeout.md): After a timeout, `append --file` stored a run's later lines first
 - [long-corrupt-gzip-member](long-corrupt-gzip-member.md): A corrupt gzip member above 6 MiB stored altered events
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error

@@ -16,3 +16,6 @@ ids that may include free or held claims.
 look for, so they would list it as held. In a story with such takes, the same applies to the claims that 0.5.0 has created.
 
 **Tests.** `SmallClaimTableTest.ReleasedClaimsAreEvictedButStayListedAndRepeatNoGeneration`.
+
+**Open regression.** A second tester found that after one eviction, each poll of `wait_for_claimable` with over 32 ids replays the story: 20 to 61 MB/s for one agent, against 0.8 in 0.5.0. Its search for `free` claims
+causes that. A listing option that skips evicted claims gave 0.4 MB/s, but is a new public option, and was not merged. Ending the search after three slow listings did not help. It has no test.
