@@ -67,10 +67,10 @@ TEST_F(ReplayTest, UpToNowNeverSettlesForAReplicaThatLacksAcknowledgedEvents) {
 
 TEST_F(ReplayTest, WaitsForItsRangeAfterALateResolutionOfNow) {
   append_events(5);
-  for (auto& keeper : cluster.keepers) keeper.error = Error{ErrorCode::kUnavailable, "unavailable"};
+  cluster.stall_log();
   const auto read = start_read(ReplayOptions{.wait = 1s});
   simulator.run_for(3s);
-  for (auto& keeper : cluster.keepers) keeper.error.reset();
+  cluster.resume_log();
   wait_until_finished(*read);
   expect_complete(*read);
 }
