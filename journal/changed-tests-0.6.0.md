@@ -49,8 +49,11 @@ Two were made stricter again afterwards. `MergerMachineReboot` keeps the files t
 the take saw a held claim, the claim expired, and the finish was refused. That order is correct, and 0.5.0 has it too. The test now allows one such round, and requires that the next take wins. Two successes still fail it.
 A second reader agreed, also with the cases of `test_run_supervision.py` that follow the return of `run` to 0.5.0's behaviour after a success.
 
-Two changes have had no second reader. `IdleMergerListsPacksAndSharedObjectsOncePerInterval` allows the six listings that [the search for temporary objects](bugs/erased-events-stay-in-copies.md) costs in its 20 intervals.
+Another agreed with two more. `IdleMergerListsPacksAndSharedObjectsOncePerInterval` allows the six listings that [the search for temporary objects](bugs/erased-events-stay-in-copies.md) costs in its 20 intervals.
 `test_campaign_survives_kills_and_an_outage` finds the job below the watchdog, which now starts it.
+
+Two have had no second reader. `test_commands_of_the_runbook_back_up_and_restore` plants a real key, since its invented one now counts as another tool's. `test_lost_object_is_named_and_costs_only_its_range`
+repeats a call that ends in `OUTCOME_UNKNOWN`, as one did after a timed-out attempt on an overloaded machine, and still requires `DATA_LOSS`.
 
 ## Arguments
 

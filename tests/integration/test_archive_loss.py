@@ -169,7 +169,11 @@ def test_lost_object_is_named_and_costs_only_its_range(start_cluster):
         ("claim", STORY, "lost-claim", "--owner=b"),
         ("claim", STORY, "lost", "--owner=a"),
     ]:
-        assert cluster.run_client_command(*arguments, expected_status=1).record["error"] == "DATA_LOSS"
+        for _ in range(5):  # If an attempt has timed out, the client cannot know that it stored nothing.
+            result = cluster.run_client_command(*arguments, expected_status=None)
+            if result.record.get("error") != "OUTCOME_UNKNOWN":
+                break
+        assert (result.exit_status, result.record["error"]) == (1, "DATA_LOSS")
     archive_event(cluster, "new")
     archive_event(cluster, "created", story="lab/created")
     assert cluster.run_client_command("claim", STORY, "launch", "--owner=agent").record["won"]

@@ -371,7 +371,7 @@ def test_commands_of_the_runbook_back_up_and_restore(stopped_archive, tmp_path):
             status = path.stat()
             path.write_bytes(bytes(status.st_size))
             os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
-        (archive / "metadata/newer-than-the-backup").touch()
+        (archive / "metadata/000000ff-0000000000000063-0000000000000000-0000000000000001").touch()  # Newer content.
         run_section("Restore")
         assert read_files(archive) == read_files(stopped_archive)
 
