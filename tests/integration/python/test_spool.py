@@ -407,10 +407,9 @@ def test_a_file_of_refused_events_that_is_not_private_gets_no_payload(story, spo
     def refuse_event(payload):
         writer = story.writer(spool_directory=spool)
         writer.append(payload, timestamp=1)
-        future = writer.append("valid")
+        writer.append("valid").result()  # A flush alone would give up on a slow cluster after 3 s.
         with pytest.raises(storylog.OutsideAcceptanceWindowError):
             writer.flush()
-        assert future.done()
 
     refuse_event("first")
     (foreign_path,) = spool.glob("*.refused.jsonl")
