@@ -183,3 +183,10 @@ The same load on 24 keeper cores, with df9060f8 and one run each.
 
 **Two cores are best here.** Larger machines use a tenth less CPU time, but lose more of it to their hosts, and each failure moves twice the load. With four cores, the seconds in which a paused keeper caught up had a p99
 of up to 790 ms. Packets matter on all three: the tunnel and the kernel's threads take 1.5 to 2 times the time of the keepers' processes.
+
+# For 0.6.0
+
+These questions need 256 separate machines, because one machine has neither their cost per packet nor an etcd that 81 keepers overload:
+
+6. Where does the time go in 0.5.0, with a 30 s pause of a keeper and the loss of a zone, and which events are the slowest? Have the bug fixes of 0.6.0 changed that?
+7. What do the speed changes of 0.6.0 gain at that size, beside 0.5.0 and the skeleton on the same machines?
