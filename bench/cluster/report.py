@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 from report_tables import RunReport
-from samples import read_samples
+from samples import Sample, read_samples
 
 
 def merge_results(compressed_paths: list[Path]) -> subprocess.CompletedProcess[str]:
@@ -27,6 +27,13 @@ def merge_results(compressed_paths: list[Path]) -> subprocess.CompletedProcess[s
             *map(str, Path(directory).iterdir()),
         ]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+
+
+def read_host_records(result_path: Path, run_name: str) -> tuple[str, list[Sample]]:
+    """Returns the name of the host that wrote `result_path`, and the figures of its load process by itself."""
+    samples = read_samples(result_path.parent.glob(f"{run_name}.usage.gz"))
+    records = [json.loads(line) for line in merge_results([result_path]).stdout.splitlines()]
+    return samples[0]["host"] if samples else str(result_path.parent), records
 
 
 def main() -> int:
@@ -47,9 +54,9 @@ def main() -> int:
     else:
         records = [json.loads(line) for line in merge.stdout.splitlines()]
         samples = (read_samples(list_paths(suffix)) for suffix in ("usage.gz", "metrics.gz", "shards.gz"))
-        client_outputs = (merge_results([path]).stdout for path in list_paths("result.xz"))
-        client_records = [json.loads(line) for output in client_outputs for line in output.splitlines()]
-        RunReport(records, *samples).print_tables(client_records)
+        RunReport(records, *samples).print_tables(
+            dict(read_host_records(path, options.name) for path in list_paths("result.xz"))
+        )
     sys.stdout.flush()
     history_paths = list_paths("history")
     check_status = subprocess.call(["storylog_check", *history_paths]) if history_paths else 0

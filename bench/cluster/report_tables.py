@@ -8,6 +8,7 @@ from typing import Any
 from host import NODE_ROLES, ROLES, SERVER_ROLES
 from samples import Sample
 from server_figures import Figures, summarize_metrics, summarize_usage
+from slowest_events import ClientHosts
 from time_tables import CLIENT_STAGES, KEEPER_STAGES, compare_keeper_groups, list_stage_latencies, split_machine_time
 
 LISTED_HOST_COUNT = 5
@@ -78,8 +79,9 @@ class RunReport:
             for name in ("handoffs", "epochs"):
                 self.log_counts[name, sample["second"] - 1] += sample[name]
 
-    def print_tables(self, client_records: list[Sample]) -> None:
-        """`client_records` is the output of `storylog bench merge` for each load process by itself."""
+    def print_tables(self, records_by_host: Mapping[str, list[Sample]]) -> None:
+        """`records_by_host` has the output of `storylog bench merge` for each load process by itself."""
+        clients = ClientHosts(records_by_host, self.usage)
         print("## Whole run and verification, times in ms")
         for record in map(convert_to_milliseconds, self.verdicts):
             print(*(f"{name}={format_value(value)}" for name, value in record.items()))
@@ -88,7 +90,14 @@ class RunReport:
             map(self.summarize_phase, self.phases),
             is_transposed=True,
         )
-        self.print_time_tables(client_records)
+        self.print_time_tables(clients)
+        events = (event for phase in self.phases for event in clients.list_slowest_events(phase))
+        print_table(
+            "Events that took longest, by the second in which they were due; times in ms",
+            map(convert_to_milliseconds, events),
+        )
+        hosts = (host for phase, seconds in self.phases.items() for host in clients.list_starved_hosts(phase, seconds))
+        print_table("Starved client hosts; times in ms", map(convert_to_milliseconds, hosts))
         print_table("Processes that paused or ended", self.list_faults())
         print_table("Roles, median/maximum over their hosts", self.list_role_usage())
         print_table("Most frequent warnings", self.list_warnings())
@@ -103,17 +112,16 @@ class RunReport:
             )
             print_table(f"Metrics of {role}s, median/maximum", columns, is_transposed=True)
 
-    def print_time_tables(self, client_records: list[Sample]) -> None:
+    def print_time_tables(self, clients: ClientHosts) -> None:
         stage_rows: list[Sample] = []
         group_rows: list[Sample] = []
         role_rows: list[Sample] = []
         for phase, seconds in self.phases.items():
             metrics = summarize_metrics(self.metrics, "keeper", seconds)
             usage_by_role = {role: summarize_usage(self.usage, role, seconds) for role in ROLES}
-            client_figures = [record for record in client_records if record.get("phase") == phase]
             stages = [
                 *list_stage_latencies(KEEPER_STAGES, list(metrics.values()), "ms"),
-                *list_stage_latencies(CLIENT_STAGES, client_figures, "us"),
+                *list_stage_latencies(CLIENT_STAGES, clients.list_records(phase), "us"),
             ]
             stage_rows += ({"phase": phase} | row for row in stages)
             group_rows += ({"phase": phase} | row for row in compare_keeper_groups(usage_by_role["keeper"], metrics))
@@ -130,7 +138,9 @@ class RunReport:
         seconds = self.phases[phase]
         handoff_count = sum(self.log_counts["handoffs", second] for second in seconds)
         servers = [host for role in SERVER_ROLES for host in summarize_usage(self.usage, role, seconds).values()]
-        return convert_to_milliseconds(self.phase_records.get(phase, {"phase": phase})) | {
+        record = self.phase_records.get(phase, {"phase": phase})
+        figures = {name: value for name, value in record.items() if not name.startswith("slowest_")}
+        return convert_to_milliseconds(figures) | {
             "shard_handoffs": handoff_count,
             "shard_handoffs/minute": 60 * handoff_count / len(seconds),
             "new_epochs": sum(self.log_counts["epochs", second] for second in seconds),

@@ -14,7 +14,14 @@ KEEPER_STAGES = {
     "id registration": "RegisterIds:rpc_latency",
     "timestamp to close": "keeper_time_to_close",
 }
-CLIENT_STAGES = {"late start": "send_delay", "acknowledgement": "ack", "final": "time_to_final"}
+CLIENT_STAGES = {
+    "host's delay": "host_delay",
+    "late start": "send_delay",
+    "timestamp": "time_to_stamp",
+    "acknowledgement": "ack",
+    "final": "time_to_final",
+    "timestamp to final": "stamp_to_final",
+}
 SHARE_OF_FASTEST_HOSTS = 0.9
 
 

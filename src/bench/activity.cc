@@ -21,6 +21,7 @@ ThreadContext::ThreadContext(Runtime& runtime, RunState& run)
       generator({workload.seed, workload.payload_bytes, workload.is_incompressible}),
       random(runtime.generate_random()) {
   measurements.phases.resize(workload.phases.size());
+  for (IntervalMeasurements& phase : measurements.phases) phase.by_writer_process.resize(workload.process_count);
 }
 
 IntervalMeasurements* ThreadContext::find_timeline_entry(Duration time) {
@@ -40,6 +41,19 @@ IntervalMeasurements* ThreadContext::find_phase(Duration time) {
 
 void ThreadContext::record_latency(LatencyHistogram Measurements::*histogram, Duration start_time) {
   if (is_measured(start_time)) (measurements.*histogram).add_sample(get_time() - start_time);
+}
+
+SlowestEvent ThreadContext::describe_event(uint32_t story_index, const PayloadHeader& header, Timestamp timestamp,
+                                           Duration now) const {
+  const Duration latency = now - header.send_time;
+  // The keeper's clock and the estimate of the epoch each have an error.
+  const Duration stamp_delay = timestamp - run.reference_clock_epoch - header.send_time;
+  return {.latency = latency,
+          .due_time = header.send_time - run.get_measurement_start(),
+          .story_index = story_index,
+          .writer_process_index = workload.get_writer_process_index(header.writer_index),
+          .observer_process_index = run.process_index,
+          .stamp_delay = std::max(std::min(stamp_delay, latency), Duration::zero())};
 }
 
 void ThreadContext::count_error(std::string_view operation, std::string_view error_name) {

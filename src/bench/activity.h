@@ -35,6 +35,9 @@ struct ThreadContext {
   }
   // Adds the time since `start_time` to a histogram, if `start_time` is measured.
   void record_latency(LatencyHistogram Measurements::*histogram, Duration start_time);
+  // Describes an event whose outcome this process observed at `now`.
+  SlowestEvent describe_event(uint32_t story_index, const PayloadHeader& header, Timestamp timestamp,
+                              Duration now) const;
   void count_error(std::string_view operation, std::string_view error_name);
   void count_failed_appends(std::string_view error_name, Duration send_time, uint64_t count);
 

@@ -26,7 +26,7 @@ void LoadWriter::open_stories(Callback<void> callback) {
   run_operations(context_.runtime, last_index - first_index + 1, 1, open_story, std::move(callback));
 }
 
-void LoadWriter::append_batch(Duration send_time) {
+void LoadWriter::append_batch(Duration send_time, Duration now) {
   const uint32_t story_index = choose_story(send_time);
   if (destination_.sink == nullptr || destination_.story_index != story_index)
     destination_ = {story_index, &sender_.get_sink(story_index), &context_.measurements.stories[story_index].appends};
@@ -34,7 +34,7 @@ void LoadWriter::append_batch(Duration send_time) {
     PayloadHeader header{writer_index_, next_sequence_++, std::chrono::floor<std::chrono::microseconds>(send_time)};
     const GeneratedEvent generated = sender_.generate_event(story_index, header);
     header.checksum = generated.checksum;
-    appends_.push_back({destination_.history, header, story_index, generated.event.kind == kRareKind});
+    appends_.push_back({destination_.history, header, now - send_time, story_index, generated.event.kind == kRareKind});
     ++pending_count_;
     // With only two captures, the callback needs no allocation.
     destination_.sink->append_event(generated.event, [this, &append = appends_.back()](const AppendResult& result) {
@@ -88,10 +88,17 @@ void LoadWriter::record_acknowledgement(const PendingAppend& append, const Ackno
   const Duration latency = now - send_time;
   if (context_.is_measured(send_time)) context_.measurements.acknowledgement_latency.add_sample(latency);
   const bool is_hot = append.story_index == context_.workload.get_hot_story_index();
-  for (IntervalMeasurements* interval : context_.find_intervals(send_time, now)) {
+  SlowestEvent event = context_.describe_event(append.story_index, append.header, acknowledgement.timestamp, now);
+  event.send_delay = append.send_delay;
+  const auto [phase, second] = context_.find_intervals(send_time, now);
+  for (IntervalMeasurements* interval : {phase, second}) {
     if (interval == nullptr) continue;
     (is_hot ? interval->hot_acknowledgement_latency : interval->background_acknowledgement_latency).add_sample(latency);
+    interval->slowest_acknowledgement.add_event(event);
   }
+  if (phase == nullptr) return;
+  phase->time_to_stamp.add_sample(event.stamp_delay);
+  phase->by_writer_process[event.writer_process_index].acknowledgement_latency.add_sample(latency);
 }
 
 void LoadWriter::record_failure(const PendingAppend& append, ErrorCode code) {

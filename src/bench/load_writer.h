@@ -21,7 +21,7 @@ class LoadWriter {
   void open_stories(Callback<void> callback);
 
   // Appends Workload::batch_size events to one story. Latencies count from `send_time`.
-  void append_batch(Duration send_time);
+  void append_batch(Duration send_time, Duration now);
 
   uint32_t get_writer_index() const { return writer_index_; }
   // Excludes duplicates.
@@ -32,6 +32,7 @@ class LoadWriter {
   struct PendingAppend {
     AppendHistory* history;
     PayloadHeader header;
+    Duration send_delay;
     uint32_t story_index;
     bool is_rare;
     bool has_ended = false;

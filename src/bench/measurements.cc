@@ -36,7 +36,38 @@ void combine_intervals(std::vector<IntervalMeasurements>& totals, const std::vec
   }
 }
 
+// Requires that `total` has the phases of all `results`.
+void separate_starved_processes(const std::vector<ProcessResult>& results, Measurements& total) {
+  for (size_t phase_index = 0; phase_index < total.phases.size(); ++phase_index) {
+    IntervalMeasurements& phase = total.phases[phase_index];
+    std::vector<const IntervalMeasurements*> unstarved_phases;
+    for (const ProcessResult& result : results) {
+      if (phase_index >= result.measurements.phases.size()) continue;
+      const IntervalMeasurements& process_phase = result.measurements.phases[phase_index];
+      if (const Duration delay = process_phase.host_delay.get_quantile(0.99); delay > kMaxUnstarvedHostDelay) {
+        phase.starved_processes[result.process_index.value()] = delay;
+      } else {
+        unstarved_phases.push_back(&process_phase);
+      }
+    }
+    for (size_t writer_index = 0; writer_index < phase.by_writer_process.size(); ++writer_index) {
+      if (phase.starved_processes.contains(writer_index)) continue;
+      for (const IntervalMeasurements* process_phase : unstarved_phases) {
+        if (writer_index < process_phase->by_writer_process.size())
+          phase.unstarved.add_measurements(process_phase->by_writer_process[writer_index]);
+      }
+    }
+    phase.by_writer_process.clear();
+  }
+}
+
 }  // namespace
+
+void UnstarvedMeasurements::add_measurements(const UnstarvedMeasurements& other) {
+  acknowledgement_latency.add_histogram(other.acknowledgement_latency);
+  background_time_to_final.add_histogram(other.background_time_to_final);
+  hot_time_to_final.add_histogram(other.hot_time_to_final);
+}
 
 void FollowerMeasurements::add_freeze(Duration freeze, uint32_t story_index) {
   if (freeze <= longest_freeze) return;
@@ -57,7 +88,17 @@ void IntervalMeasurements::add_measurements(const IntervalMeasurements& other) {
   background_followers.add_measurements(other.background_followers);
   hot_followers.add_measurements(other.hot_followers);
   filtered_followers.add_measurements(other.filtered_followers);
+  slowest_acknowledgement.add_event(other.slowest_acknowledgement);
+  slowest_read.add_event(other.slowest_read);
+  host_delay.add_histogram(other.host_delay);
   send_delay.add_histogram(other.send_delay);
+  time_to_stamp.add_histogram(other.time_to_stamp);
+  stamp_to_final.add_histogram(other.stamp_to_final);
+  by_writer_process.resize(std::max(by_writer_process.size(), other.by_writer_process.size()));
+  for (size_t index = 0; index < other.by_writer_process.size(); ++index)
+    by_writer_process[index].add_measurements(other.by_writer_process[index]);
+  unstarved.add_measurements(other.unstarved);
+  starved_processes.insert(other.starved_processes.begin(), other.starved_processes.end());
 }
 
 LatencyHistogram IntervalMeasurements::combine_acknowledgements() const {
@@ -111,6 +152,7 @@ Result<Measurements> combine_results(const std::vector<ProcessResult>& results, 
     }
     total.add_measurements(result.measurements);
   }
+  separate_starved_processes(results, total);
   if (const uint64_t process_count = results.front().workload.process_count; results.size() != process_count) {
     const Error error = make_error(ErrorCode::kInvalidArgument, "result_count={} differs from process_count={}",
                                    results.size(), process_count);

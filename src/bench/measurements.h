@@ -32,6 +32,35 @@ struct FollowerMeasurements {
   STORYLOG_FIELDS((1, time_to_final), (2, longest_freeze), (3, frozen_story_index))
 };
 
+// The event with the longest latency of an interval. The delays count from `due_time`.
+struct SlowestEvent {
+  Duration latency{};
+  Duration due_time{};  // After the warm-up.
+  uint32_t story_index = 0;
+  uint32_t writer_process_index = 0;
+  uint32_t observer_process_index = 0;  // It received the acknowledgement, or read the event.
+  Duration send_delay{};                // Only the writer knows it.
+  Duration stamp_delay{};
+
+  void add_event(const SlowestEvent& other) {
+    if (other.latency > latency) *this = other;
+  }
+
+  STORYLOG_FIELDS((1, latency), (2, due_time), (3, story_index), (4, writer_process_index), (5, observer_process_index),
+                  (6, send_delay), (7, stamp_delay))
+};
+
+// The latencies of one phase that involve no starved process. See combine_results.
+struct UnstarvedMeasurements {
+  LatencyHistogram acknowledgement_latency;
+  LatencyHistogram background_time_to_final;
+  LatencyHistogram hot_time_to_final;  // Of filtered followers too.
+
+  void add_measurements(const UnstarvedMeasurements& other);
+
+  STORYLOG_FIELDS((1, acknowledgement_latency), (2, background_time_to_final), (3, hot_time_to_final))
+};
+
 // What happened in one second after the warm-up, or in one phase. The background is every story but the hot one.
 struct IntervalMeasurements {
   uint64_t offered_count = 0;
@@ -41,7 +70,20 @@ struct IntervalMeasurements {
   FollowerMeasurements background_followers;
   FollowerMeasurements hot_followers;
   FollowerMeasurements filtered_followers;
-  LatencyHistogram send_delay;  // Only of a phase.
+  SlowestEvent slowest_acknowledgement;
+  SlowestEvent slowest_read;
+  // How late an idle thread of the process woke up. That is the host's delay, and not the cluster's.
+  LatencyHistogram host_delay;
+
+  // Only a phase has the remaining fields.
+  LatencyHistogram send_delay;
+  LatencyHistogram time_to_stamp;  // From the intended start until the event's timestamp.
+  LatencyHistogram stamp_to_final;
+  // By the index of the writer's process: what remains unless that process or this one turns out to be starved.
+  // combine_results replaces it with the next two.
+  std::vector<UnstarvedMeasurements> by_writer_process;
+  UnstarvedMeasurements unstarved;
+  std::map<uint64_t, Duration> starved_processes;  // The p99 of the host delay, by process index.
 
   void add_measurements(const IntervalMeasurements& other);
   LatencyHistogram combine_acknowledgements() const;
@@ -49,7 +91,9 @@ struct IntervalMeasurements {
 
   STORYLOG_FIELDS((1, offered_count), (2, error_counts), (3, hot_acknowledgement_latency),
                   (4, background_acknowledgement_latency), (5, background_followers), (6, hot_followers),
-                  (7, filtered_followers), (8, send_delay))
+                  (7, filtered_followers), (8, send_delay), (9, slowest_acknowledgement), (10, slowest_read),
+                  (11, host_delay), (12, time_to_stamp), (13, stamp_to_final), (14, by_writer_process), (15, unstarved),
+                  (16, starved_processes))
 };
 
 // The key of the benchmark's own processes in Measurements::usage_by_role.
@@ -101,8 +145,12 @@ struct ProcessResult {
   STORYLOG_FIELDS((1, workload), (2, measurements), (3, process_index))
 };
 
+constexpr Duration kMaxUnstarvedHostDelay = 20ms;
+
 // Requires exactly one result from each process of one run, and otherwise returns kInvalidArgument.
 // With `allows_missing`, missing results are a violation instead.
+//
+// A process is starved in a phase if the p99 of its host delay exceeds kMaxUnstarvedHostDelay.
 Result<Measurements> combine_results(const std::vector<ProcessResult>& results, bool allows_missing = false);
 
 // Adds the violations that the histories reveal. `measurements` must include every process of the run.

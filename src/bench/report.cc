@@ -97,6 +97,30 @@ void add_hot_story_columns(json::object& row, const IntervalMeasurements& entry)
   row["hot_freeze_us"] = count_microseconds(entry.hot_followers.longest_freeze);
 }
 
+void add_slowest_event(json::object& report, const std::string& name, const Workload& workload,
+                       const SlowestEvent& event) {
+  if (event.latency == 0ns) return;
+  report[name + "_story"] = workload.get_story_name(event.story_index);
+  report[name + "_second"] = std::chrono::floor<std::chrono::seconds>(event.due_time).count();
+  report[name + "_writer_process"] = event.writer_process_index;
+  report[name + "_process"] = event.observer_process_index;
+  if (event.send_delay > 0ns) report[name + "_send_delay_us"] = count_microseconds(event.send_delay);
+  report[name + "_time_to_stamp_us"] = count_microseconds(event.stamp_delay);
+  report[name + "_after_stamp_us"] = count_microseconds(event.latency - event.stamp_delay);
+}
+
+void add_unstarved_figures(json::object& report, const IntervalMeasurements& phase) {
+  const UnstarvedMeasurements& unstarved = phase.unstarved;
+  LatencyHistogram time_to_final = unstarved.background_time_to_final;
+  time_to_final.add_histogram(unstarved.hot_time_to_final);
+  if (time_to_final.sample_count == 0 && phase.starved_processes.empty()) return;
+  report["starved_process_count"] = phase.starved_processes.size();
+  add_latency(report, "unstarved_ack", unstarved.acknowledgement_latency);
+  add_latency(report, "unstarved_time_to_final", time_to_final);
+  add_latency(report, "unstarved_background_time_to_final", unstarved.background_time_to_final);
+  add_latency(report, "unstarved_hot_time_to_final", unstarved.hot_time_to_final);
+}
+
 json::object make_phase_summary(const Workload& workload, std::string_view name, Duration start, Duration end,
                                 const IntervalMeasurements& phase) {
   const LatencyHistogram acknowledgements = phase.combine_acknowledgements();
@@ -114,6 +138,12 @@ json::object make_phase_summary(const Workload& workload, std::string_view name,
   add_latency(report, "hot_time_to_final", phase.hot_followers.time_to_final);
   add_latency(report, "filtered_time_to_final", phase.filtered_followers.time_to_final);
   add_latency(report, "send_delay", phase.send_delay);
+  add_latency(report, "time_to_stamp", phase.time_to_stamp);
+  add_latency(report, "stamp_to_final", phase.stamp_to_final);
+  add_latency(report, "host_delay", phase.host_delay);
+  add_unstarved_figures(report, phase);
+  add_slowest_event(report, "slowest_ack", workload, phase.slowest_acknowledgement);
+  add_slowest_event(report, "slowest_final", workload, phase.slowest_read);
   report["worst_freeze_us"] = count_microseconds(followers.longest_freeze);
   report["worst_freeze_story"] = workload.get_story_name(followers.frozen_story_index);
   add_error_figures(report, phase.error_counts);
@@ -164,7 +194,11 @@ std::vector<json::object> make_timeline(const Workload& workload, const Measurem
                     {"ack_p99_us", count_microseconds(acknowledgements.get_quantile(0.99))},
                     {"time_to_final_p99_us", count_microseconds(followers.time_to_final.get_quantile(0.99))},
                     {"time_to_final_max_us", count_microseconds(followers.time_to_final.max)},
-                    {"worst_freeze_us", count_microseconds(followers.longest_freeze)}});
+                    {"worst_freeze_us", count_microseconds(followers.longest_freeze)},
+                    {"slowest_time_to_stamp_us", count_microseconds(entry.slowest_read.stamp_delay)},
+                    {"slowest_writer_process", entry.slowest_read.writer_process_index},
+                    {"slowest_reader_process", entry.slowest_read.observer_process_index},
+                    {"host_delay_max_us", count_microseconds(entry.host_delay.max)}});
     if (workload.has_hot_story()) add_hot_story_columns(rows.back(), entry);
   }
   return rows;

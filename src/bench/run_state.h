@@ -48,6 +48,7 @@ struct RunState {
 
   const Workload& workload;
   const ZipfDistribution story_distribution;
+  uint32_t process_index = 0;
   // For each story of the campaign, when its first writer starts, counted from the end of the warm-up.
   std::map<uint32_t, Duration> campaign_starts_by_story;
   std::atomic<Duration> reference_clock_offset{};  // From this machine's monotonic clock.

@@ -236,10 +236,12 @@ Result<Measurements> run_workload(const Workload& workload, const ProcessOptions
   if (std::cmp_greater_equal(writer_count * target.get_min_connection_count(), ::getdtablesize()))
     return make_descriptor_limit_error(writer_count);
   RunState run(workload, 1 + load_thread_count);
+  run.process_index = options.process_index;
   std::deque<Worker> workers;
   Worker& monitor = workers.emplace_back(run, target);
   ActivityList monitors = target.create_monitors(monitor.get_context(), options.process_index);
   monitors.push_back(std::make_unique<ClientUsageMonitor>(monitor.get_context()));
+  monitors.push_back(std::make_unique<HostDelayMonitor>(monitor.get_context()));
   monitor.add_activities(std::move(monitors));
   if (is_shared) {
     add_shared_workers(run, options, target, workers);

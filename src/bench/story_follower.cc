@@ -128,9 +128,18 @@ void StoryFollower::record_event(const Event& event, const PayloadHeader& header
   }
   const Duration latency = now - header.send_time;
   if (context_.is_measured(header.send_time)) story_.time_to_final.add_sample(latency);
-  for (IntervalMeasurements* interval : context_.find_intervals(header.send_time, now)) {
-    if (interval != nullptr) get_follower_group(*interval).time_to_final.add_sample(latency);
+  const SlowestEvent description = context_.describe_event(story_index_, header, event.timestamp, now);
+  const auto [phase, second] = context_.find_intervals(header.send_time, now);
+  for (IntervalMeasurements* interval : {phase, second}) {
+    if (interval == nullptr) continue;
+    get_follower_group(*interval).time_to_final.add_sample(latency);
+    interval->slowest_read.add_event(description);
   }
+  if (phase == nullptr) return;
+  phase->stamp_to_final.add_sample(latency - description.stamp_delay);
+  UnstarvedMeasurements& writer_process = phase->by_writer_process[description.writer_process_index];
+  const bool is_hot = story_index_ == context_.workload.get_hot_story_index();
+  (is_hot ? writer_process.hot_time_to_final : writer_process.background_time_to_final).add_sample(latency);
 }
 
 FollowerMeasurements& StoryFollower::get_follower_group(IntervalMeasurements& entry) const {

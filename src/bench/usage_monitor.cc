@@ -24,4 +24,14 @@ void ClientUsageMonitor::request_samples() {
   record_sample(std::string(kClientRole), {.cpu_time = cpu_time});
 }
 
+void HostDelayMonitor::start_run() {
+  constexpr double kSamplesPerSecond = 50;
+  arrivals_.emplace(context_, kSamplesPerSecond, RateRamp(), 1, [this](Duration due_time) {
+    const Duration delay = context_.get_time() - due_time;
+    for (IntervalMeasurements* interval : context_.find_intervals(due_time, due_time)) {
+      if (interval != nullptr) interval->host_delay.add_sample(delay);
+    }
+  });
+}
+
 }  // namespace storylog::bench

@@ -2,9 +2,10 @@
 
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 
-#include "bench/activity.h"
+#include "bench/arrival_process.h"
 #include "schema/protocol/process_messages.h"
 
 namespace storylog::bench {
@@ -41,6 +42,22 @@ class ClientUsageMonitor final : public UsageMonitor {
 
  private:
   void request_samples() override;
+};
+
+// Measures IntervalMeasurements::host_delay. Its thread must have no load.
+class HostDelayMonitor final : public Activity {
+ public:
+  explicit HostDelayMonitor(ThreadContext& context) : context_(context) {}
+
+  void prepare_run(Callback<void> callback) override {
+    context_.runtime.post_task([callback] { callback({}); });
+  }
+  void start_run() override;
+  bool is_finished() override { return arrivals_.value().is_finished(); }
+
+ private:
+  ThreadContext& context_;
+  std::optional<ArrivalProcess> arrivals_;
 };
 
 }  // namespace storylog::bench

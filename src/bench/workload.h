@@ -84,6 +84,11 @@ struct Workload {
   uint64_t count_initial_writers() const {
     return writer_count + (has_campaign() && has_hot_story() ? hot_writer_count : 0);
   }
+  // Returns the index of the process that runs the writer.
+  uint32_t get_writer_process_index(uint32_t writer_index) const {
+    const auto group_index = static_cast<uint32_t>(writer_index - (writer_index < writer_count ? 0 : writer_count));
+    return group_index % static_cast<uint32_t>(process_count - follower_process_count);
+  }
   // Returns the time after the warm-up from which the writer appends to the stories of the campaign.
   Duration get_campaign_start(uint32_t writer_index) const;
 

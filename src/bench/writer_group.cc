@@ -61,7 +61,7 @@ void WriterGroup::handle_arrival(LoadWriter& writer, Duration due_time) {
   if (writer.get_pending_count() >= options_.max_pending_count || now > context_.run.get_last_send_time()) {
     context_.count_failed_appends("SKIPPED", due_time, context_.workload.batch_size);
   } else {
-    writer.append_batch(due_time);
+    writer.append_batch(due_time, now);
   }
 }
 
@@ -70,7 +70,7 @@ void WriterGroup::fill_pipeline(LoadWriter& writer) {
     const Duration now = context_.get_time();
     if (now >= context_.run.get_load_end()) return;
     count_offered_batch(now);
-    writer.append_batch(now);
+    writer.append_batch(now, now);
   }
 }
 

@@ -65,5 +65,10 @@ def test_reports_the_phases_of_a_campaign_start(tmp_path):
     stages = [row.split() for row in tables["Stages"] if row.startswith("campaign/steady final")]
     assert len(stages) == 2
     assert all(0 < float(half) <= float(most) <= float(last) for *_, half, most, last in stages)
+    header, *events = map(str.split, filter(None, tables["Events"]))
+    slowest = next(dict(zip(header, row, strict=True)) for row in events if row[:2] == ["keeper-pause", "final"])
+    assert slowest["latency"] == phases["time_to_final_max"][-1]
+    assert {slowest["writer"], slowest["reader"]} <= set(names)
+    assert 5 <= int(slowest["second"]) < 11
     assert "violation_count=0" in report
     assert "keeper_wal_bytes" in report

@@ -2,8 +2,11 @@
 
 #include "bench/arrival_process.h"
 #include "bench/cluster/reference_clock_monitor.h"
+#include "bench/report.h"
 #include "bench/runner.h"
 #include "bench/step_schedule.h"
+#include "bench/usage_monitor.h"
+#include "core/serialization.h"
 #include "simulator/simulator.h"
 
 namespace storylog::bench {
@@ -123,6 +126,59 @@ TEST(MergeResults, RequiresEachProcessOfOneRunExactlyOnce) {
   EXPECT_THAT(combine_results({first, {workload}}).error().message, HasSubstr("truncated"));
   EXPECT_THAT(combine_results({first, {{.seed = 1, .process_count = 2}, {}, 1}}).error().message,
               HasSubstr("different"));
+}
+
+TEST(MergeResults, SeparatesTheEventsThatAStarvedProcessWroteOrRead) {
+  const Workload workload{.process_count = 3, .duration = 1s, .phases = {{"peak", 0}}};
+  std::vector<ProcessResult> results;
+  for (uint32_t reader_index = 0; reader_index < 3; ++reader_index) {
+    IntervalMeasurements phase;
+    phase.host_delay.add_sample(reader_index == 1 ? 200ms : 1ms);
+    phase.by_writer_process.resize(3);
+    for (uint32_t writer_index = 0; writer_index < 3; ++writer_index) {
+      const Duration latency = reader_index == 1 || writer_index == 1 ? 1s : 10ms;
+      phase.by_writer_process[writer_index].hot_time_to_final.add_sample(latency);
+      phase.slowest_read.add_event({.latency = latency + 1ms * (reader_index + 2 * writer_index),
+                                    .writer_process_index = writer_index,
+                                    .observer_process_index = reader_index});
+    }
+    const std::string file = serialize_versioned(ProcessResult{workload, {.phases = {phase}}, reader_index});
+    results.push_back(*deserialize_versioned<ProcessResult>(file));
+  }
+  const Measurements total = *combine_results(results);
+  EXPECT_EQ(total.phases.at(0).unstarved.hot_time_to_final.sample_count, 4);
+  const json::object summary = make_phase_summaries(workload, total).at(0);
+  EXPECT_EQ(summary.at("starved_process_count"), 1);
+  EXPECT_EQ(summary.at("unstarved_time_to_final_max_us"), 10'000);
+  EXPECT_EQ(summary.at("slowest_final_writer_process"), 2);
+  EXPECT_EQ(summary.at("slowest_final_process"), 1);
+}
+
+TEST(HostDelayMonitor, WeighsAPauseByItsDuration) {
+  Simulator simulator(1);
+  SimulatedProcess& process = simulator.start_process("host");
+  const Workload workload{.warmup = 0s, .duration = 20s, .phases = {{"quiet", 0}, {"starved", 10}}};
+  RunState run(workload, 1);
+  ThreadContext context(process, run);
+  run.load_start = context.get_time();
+  HostDelayMonitor monitor(context);
+  monitor.start_run();
+  simulator.run_for(12s);
+  process.pause();
+  simulator.run_for(1s);
+  process.resume();
+  simulator.run_for(8s);
+  EXPECT_TRUE(monitor.is_finished());
+  EXPECT_LT(context.measurements.phases[0].host_delay.max, 1ms);
+  EXPECT_GT(context.measurements.phases[1].host_delay.get_quantile(0.95), 200ms);
+}
+
+TEST(Workload, NamesTheProcessToWhichAWriterIsAssigned) {
+  const Workload workload{.process_count = 5, .follower_process_count = 2, .writer_count = 10};
+  for (const uint32_t index : ThreadAssignment{2, 3}.list_indexes(10)) {
+    EXPECT_EQ(workload.get_writer_process_index(index), 2);
+    EXPECT_EQ(workload.get_writer_process_index(10 + index), 2);
+  }
 }
 
 }  // namespace

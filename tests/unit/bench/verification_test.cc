@@ -70,7 +70,7 @@ class VerificationTest : public testing::Test {
   }
 
   StoredEvent append_event(std::optional<ErrorCode> failure = std::nullopt, Duration send_time = 3s) {
-    writer_.append_batch(send_time);
+    writer_.append_batch(send_time, send_time);
     log_.append_callback(failure ? AppendResult(AppendError{{*failure}})
                                  : Acknowledgement{log_.last_event.timestamp, log_.last_event.operation_id});
     return log_.last_event;
@@ -219,7 +219,7 @@ TEST_F(VerificationTest, DuplicatesRepeatOldAndRecentEventsFromBothClients) {
   std::map<const ScriptedLog*, std::set<size_t>> ages_by_client;
   for (int count = 0; count < 1000; ++count) {
     other_log_ = {};
-    writer_.append_batch(3s);
+    writer_.append_batch(3s, 3s);
     const ScriptedLog& log = other_log_.append_callback ? other_log_ : log_;
     const auto original = std::ranges::find(originals, log.last_event.operation_id, &StoredEvent::operation_id);
     ASSERT_NE(original, originals.end());
