@@ -35,3 +35,18 @@ With zones, packs and the shorter tick, 24 Python workers alone raised the load 
 Linux's autogroups give each session an equal share of the CPU, whatever its niceness. Each node of `storylog local` has its own session, while all machines of the runbook tests
 shared one with pytest and the compilers. Each such machine now has a session, and there are 16 workers. The two changes were not measured separately.
 etcd took 30-40% of a core in the longest tests; why is not known.
+
+## One disk for sixteen clusters
+
+A CI run of bd3a07a6 failed 28 Python tests, after 38 minutes. Most had waited 120 s for a healthy cluster, whose nodes had lost their leases in etcd. The sanitizer builds were linking 5 GB of programs
+beside them, and the C++ tests and the simulation were running too. Niceness does not order the disk's queue.
+
+| The Python tests, on 32 virtual cores that lost 25-45% to their host | Share of the time in which a task waited for the disk | Load average |
+|---|---|---|
+| 16 workers on the disk, beside some linking | 60-96%, at 50-100 MB/s and 300-1,000 flushes a second | 180-270 |
+| 12 workers on tmpfs, beside compilers | 0% | 110-120 |
+
+In a sample of 4 s, 92% of the bytes came from the keepers' threads that write the logs. So no other tests run beside those on real processes any more, and their data is on tmpfs.
+No test's limit, workload or seed has changed, but their fsyncs are now free unless a test stalls them. The cost: CI no longer finds bugs that only an accidental stall of the disk shows, and
+that run had shown some. The simulation's slow disks, the tests that stall fsyncs, the sanitized load test, `make test` and the fault campaign remain. Fewer workers on the disk were not tried: the tests take
+16,000 s in all, so eight would need over half an hour.
