@@ -190,3 +190,44 @@ These questions need 256 separate machines, because one machine has neither thei
 
 6. Where does the time go in 0.5.0, with a 30 s pause of a keeper and the loss of a zone, and which events are the slowest? Have the bug fixes of 0.6.0 changed that?
 7. What do the speed changes of 0.6.0 gain at that size, beside 0.5.0 and the skeleton on the same machines?
+
+## 0.5.0, before the speed changes
+
+One run each of 0.5.0 and of bd3a07a6, which has the first bug fixes of 0.6.0, and two of the skeleton, in this order on the same 256 machines, with the roles of the first table.
+A run has 15 s at 300,000 events/s, the rise of 5 s, 35 s at the peak, 40 s in which a leader of the hot story pauses for 30, and 35 s in which a zone with etcd's leader is lost after about 10.
+**The zone goes silent,** as real machines do. The power loss of the release's runs reset the connections at once, which is easier. Both runs verified 146 million events without a violation.
+
+| Time-to-final in ms: p50; p99; longest | 0.5.0 | bd3a07a6 | Limit: the skeleton, p50; p99 |
+|---|---|---|---|
+| 300,000 events/s | 38; 303; 854 | 30; 108; 622 | |
+| The rise | 81; 655; 1,512 | 55; 319; 1,159 | |
+| The last 20 s of the peak | 70; 344; 1,364 | 98; 1,081; 1,574 | 32; 617 and 43; 623 |
+| Those without the hot story | 36; 467; 1,364 | 55; 295; 1,041 | 28; 236 and 30; 254 |
+| A keeper pauses | 93; 778; 5,146 | 95; 1,081; 3,550 | |
+| A zone is lost | 160; 3,801; 10,307 | 158; 4,063; 9,991 | |
+| Failed appends, all after the zone's loss | **18,483** | 0 | |
+| Longest freeze: no fault; the pause; the zone | 695; 698; 1,254 | 1,057; 603; 2,378 | |
+| Cores stolen per keeper in those 20 s | 0.21 | 0.41 | 0.30 and 0.35 |
+
+| Phase of one event in 0.5.0's last 20 s of the peak, ms | Measured on | p50: half of the machines; 90%; the last | p99: the same |
+|---|---|---|---|
+| The writer starts late | 119 client hosts | 0.2; 0.4; 6.4 | 2.3; 21; 137 |
+| Leader: request to acknowledgement | 71 leaders | 13; 32; 71 | 81; 464; 893 |
+| Within that, a follower's sync | 81 keepers | 2.8; 5.5; 34 | 17; 77; 588 |
+| Within that, a split story's id registration | 9 id owners | 13; 66; 66 | 27; 831; 831 |
+| Intended send time to acknowledgement | 119 client hosts | 39; 50; 99 | 299; 324; 471 |
+| Intended send time to final | 131 client hosts | 36; 54; 213 | 180; 197; 770 |
+
+| Mean of a machine then, in cores | The process | Its system calls | The tunnel and the rest of the kernel | Waiting for the disk | Stolen | The process waits for a core | Events/s led |
+|---|---|---|---|---|---|---|---|
+| The fastest 90% of the leaders | 0.19 | 0.15 | 0.73 | 0.07 | 0.16 | 0.35 | 17,000 |
+| The slowest 10% | 0.21 | 0.14 | 0.73 | 0.06 | 0.18 | 0.36 | 13,900 |
+| The skeleton's keepers | 0.12 with its system calls | | 0.56 | Not measured | 0.30-0.35 | | 14,800 |
+| Mergers | 0.26 | 0.14 | 0.31 | 0.05 | 0.19 | 0.50 | |
+| Writers' hosts | 0.31 | 0.12 | 0.41 | 0 | 0.19 | 0.43 | |
+
+**The hosts' noise changes more between two runs than the code does,** so these runs show neither a gain nor a cost of the bug fixes. The keepers' processes used the same CPU time in both, 3,177 and 3,164 s.
+Before the peak, the slowest tenth of the leaders lost 0.7-0.8 cores to their hosts. In 0.5.0's last 20 s they lost no more than the others, and had no more work, so they waited for other machines.
+
+**A zone's loss is the worst gap, and not one freeze.** The failovers took one second, and most partitions changed their epoch again two to three seconds later. But the slowest event then got about 0.7 s slower
+in each second, for twelve seconds, while the keepers' machines used at most 1.5 cores and their median fell. So some keepers were saturated, and the backlog stayed on them.
