@@ -98,6 +98,7 @@ void IntervalMeasurements::add_measurements(const IntervalMeasurements& other) {
   for (size_t index = 0; index < other.by_writer_process.size(); ++index)
     by_writer_process[index].add_measurements(other.by_writer_process[index]);
   unstarved.add_measurements(other.unstarved);
+  claim_latency.add_histogram(other.claim_latency);
   starved_processes.insert(other.starved_processes.begin(), other.starved_processes.end());
 }
 
@@ -125,6 +126,8 @@ void Measurements::add_measurements(const Measurements& other) {
   first_append_latency.add_histogram(other.first_append_latency);
   idle_replay_latency.add_histogram(other.idle_replay_latency);
   catch_up_latency.add_histogram(other.catch_up_latency);
+  claim_latency.add_histogram(other.claim_latency);
+  claim_listing_latency.add_histogram(other.claim_listing_latency);
   combine_map(stories, other.stories);
   duplicate_latency.add_histogram(other.duplicate_latency);
   checked_duplicate_count += other.checked_duplicate_count;

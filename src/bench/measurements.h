@@ -84,6 +84,7 @@ struct IntervalMeasurements {
   std::vector<UnstarvedMeasurements> by_writer_process;
   UnstarvedMeasurements unstarved;
   std::map<uint64_t, Duration> starved_processes;  // The p99 of the host delay, by process index.
+  LatencyHistogram claim_latency;
 
   void add_measurements(const IntervalMeasurements& other);
   LatencyHistogram combine_acknowledgements() const;
@@ -93,7 +94,7 @@ struct IntervalMeasurements {
                   (4, background_acknowledgement_latency), (5, background_followers), (6, hot_followers),
                   (7, filtered_followers), (8, send_delay), (9, slowest_acknowledgement), (10, slowest_read),
                   (11, host_delay), (12, time_to_stamp), (13, stamp_to_final), (14, by_writer_process), (15, unstarved),
-                  (16, starved_processes))
+                  (16, starved_processes), (17, claim_latency))
 };
 
 // The key of the benchmark's own processes in Measurements::usage_by_role.
@@ -114,6 +115,8 @@ struct Measurements {
   LatencyHistogram idle_replay_latency;
   LatencyHistogram duplicate_latency;
   LatencyHistogram catch_up_latency;  // Of a restarting agent's whole replay.
+  LatencyHistogram claim_latency;     // Of takes and renewals.
+  LatencyHistogram claim_listing_latency;
   std::map<uint32_t, StoryMeasurements> stories;
   std::vector<IntervalMeasurements> timeline;
   std::vector<IntervalMeasurements> phases;      // One for each of Workload::phases.
@@ -131,7 +134,8 @@ struct Measurements {
   STORYLOG_FIELDS((1, acknowledgement_latency), (2, send_delay), (3, first_append_latency), (4, idle_replay_latency),
                   (5, stories), (6, timeline), (7, error_counts), (8, usage_by_role), (9, repeated_replay_count),
                   (10, clock_error_bound), (11, violation_count), (12, violations), (13, duplicate_latency),
-                  (14, phases), (15, checked_duplicate_count), (16, catch_up_latency))
+                  (14, phases), (15, checked_duplicate_count), (16, catch_up_latency), (17, claim_latency),
+                  (18, claim_listing_latency))
 };
 
 // The content of a result file.

@@ -140,6 +140,7 @@ json::object make_phase_summary(const Workload& workload, std::string_view name,
   add_latency(report, "send_delay", phase.send_delay);
   add_latency(report, "time_to_stamp", phase.time_to_stamp);
   add_latency(report, "stamp_to_final", phase.stamp_to_final);
+  add_latency(report, "claim", phase.claim_latency);
   add_latency(report, "host_delay", phase.host_delay);
   add_unstarved_figures(report, phase);
   add_slowest_event(report, "slowest_ack", workload, phase.slowest_acknowledgement);
@@ -173,6 +174,8 @@ json::object make_summary(const Workload& workload, const Measurements& measurem
   add_latency(report, "first_append", measurements.first_append_latency);
   add_latency(report, "idle_replay", measurements.idle_replay_latency);
   add_latency(report, "catch_up", measurements.catch_up_latency);
+  add_latency(report, "claim", measurements.claim_latency);
+  add_latency(report, "claim_listing", measurements.claim_listing_latency);
   add_latency(report, "send_delay", measurements.send_delay);
   // A latency is the difference of two clock readings.
   report["clock_error_bound_us"] = count_microseconds(2 * measurements.clock_error_bound);

@@ -46,6 +46,9 @@ std::vector<OptionRange> list_option_ranges(const Workload& workload) {
           OptionRange("--story-creation-rate", workload.story_creation_rate, 0, kMaxCount),
           OptionRange("--step-ranks", workload.step_rank_count, 0, kMaxCount),
           OptionRange("--restarting-agents", workload.restarting_agent_count, 0, kMaxCount),
+          OptionRange("--claim-agents", workload.claim_agent_count, 0, kMaxCount),
+          OptionRange("--claim-stories", workload.claim_story_count, 1, kMaxCount),
+          OptionRange("--leases", workload.lease_count, 0, kMaxCount),
           OptionRange("--replayers", workload.replayer_count, 0, kMaxCount)};
 }
 
@@ -94,6 +97,9 @@ Result<void> validate_workload(const Workload& workload) {
   if (workload.restarting_agent_count > 0 && workload.agent_restart_time >= workload.duration) {
     return make_error(ErrorCode::kInvalidArgument, "--agent-restart-time={} must be before --duration={}",
                       workload.agent_restart_time, workload.duration);
+  }
+  if (workload.lease_duration < 1s) {
+    return make_error(ErrorCode::kInvalidArgument, "--lease-duration={} must be at least 1s", workload.lease_duration);
   }
   uint64_t min_start_second = 0;
   for (const Phase& phase : workload.phases) {

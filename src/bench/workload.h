@@ -76,6 +76,11 @@ struct Workload {
   uint64_t restarting_agent_count = 0;  // New clients, each of which replays one Zipf story at `agent_restart_time`.
   Duration agent_restart_time{};        // After the warm-up.
 
+  uint64_t claim_agent_count = 0;  // See ClaimAgent.
+  uint64_t claim_story_count = 1;
+  uint64_t lease_count = 6000;
+  Duration lease_duration = 30s;
+
   bool has_hot_story() const { return hot_ramp.rate > 0; }
   // In a campaign, the writers move to new stories one by one during the ramp. Those of the hot story share the
   // initial rate until they move.
@@ -111,7 +116,8 @@ struct Workload {
                   (25, idle_story_count), (26, followed_idle_story_count), (27, story_creation_rate),
                   (28, replayer_count), (29, follower_process_count), (30, phases), (31, ramps_existing_stories),
                   (32, creates_stories), (33, duplicate_share), (34, step_rank_count), (35, step_spread),
-                  (36, restarting_agent_count), (37, agent_restart_time))
+                  (36, restarting_agent_count), (37, agent_restart_time), (38, claim_agent_count),
+                  (39, claim_story_count), (40, lease_count), (41, lease_duration))
 };
 
 // The error message names the command-line option.

@@ -181,3 +181,12 @@ def test_steps_keep_the_rate_while_restarted_agents_catch_up(shared_cluster):
     assert summary["offered_per_second"] == pytest.approx(1000, rel=0.05)
     assert (summary["error_count"], summary["violation_count"]) == (0, 0)
     assert summary["catch_up_max_us"] > 0
+
+
+def test_agents_hold_their_leases_beside_the_load(shared_cluster):
+    traffic = ["--claim-agents=9", "--claim-stories=2", "--leases=50", "--lease-duration=3s", "--append-timeout=30s"]
+    summary = shared_cluster.run_client_command("bench", *SHORT_RUN, *traffic, "--chronicle=bench-claims").record
+    assert (summary["error_count"], summary["violation_count"]) == (0, 0)
+    assert min(summary["claim_max_us"], summary["claim_listing_max_us"]) > 0
+    events = [event for index in (0, 1) for event in shared_cluster.replay_events(f"bench-claims/claims-{index}")]
+    assert sum(event["kind"] == "claim-renewal" for event in events) >= 25

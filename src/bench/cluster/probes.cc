@@ -1,6 +1,7 @@
 #include "bench/cluster/probes.h"
 
 #include "bench/arrival_process.h"
+#include "bench/cluster/claim_agent.h"
 #include "bench/cluster/probe.h"
 #include "client/write/story_writer.h"
 
@@ -187,6 +188,8 @@ ActivityList create_cluster_probes(ThreadContext& context, const std::vector<Add
   for (auto& probe : probes) probe = std::make_unique<RepeatedReplayProbe>(context, coordinators);
   for (const uint32_t agent_index : assignment.list_indexes(context.workload.restarting_agent_count))
     probes.push_back(std::make_unique<RestartingAgentProbe>(context, coordinators, agent_index));
+  for (const uint32_t agent_index : assignment.list_indexes(context.workload.claim_agent_count))
+    probes.push_back(std::make_unique<ClaimAgent>(context, coordinators, agent_index));
   probes.push_back(std::make_unique<IdleStoryProbe>(context, coordinators, assignment));
   probes.push_back(std::make_unique<StoryCreationProbe>(context, coordinators, assignment.get_share()));
   return probes;

@@ -150,6 +150,11 @@ void add_cluster_options(Command& command, LoadArguments& arguments) {
   command.add_option("--restarting-agents", workload.restarting_agent_count,
                      "New clients that start together, and each replay one Zipf story from its start");
   command.add_option("--agent-restart-time", workload.agent_restart_time, "When they start, after the warm-up");
+  command.add_option("--claim-agents", workload.claim_agent_count,
+                     "Additional clients that renew leases, and list expired claims once a second");
+  command.add_option("--claim-stories", workload.claim_story_count, "Stories that have their claims");
+  command.add_option("--leases", workload.lease_count, "Leases that they hold together");
+  command.add_option("--lease-duration", workload.lease_duration, "Each lease is renewed after a third of it");
   command.add_option("--process-count", workload.process_count, "Processes that share this workload");
   command.add_option("--follower-processes", workload.follower_process_count,
                      "The last processes each run only one follower of the hot story or a busiest story");
