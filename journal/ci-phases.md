@@ -38,7 +38,7 @@ etcd took 30-40% of a core in the longest tests; why is not known.
 
 ## One disk for sixteen clusters
 
-A CI run of bd3a07a6 failed 28 Python tests, after 38 minutes. Most had waited 120 s for a healthy cluster, whose nodes had lost their leases in etcd. The sanitizer builds were linking 5 GB of programs
+A CI run of bd3a07a6 failed 28 Python tests, after 38 minutes. Many had waited 120 s for a healthy cluster, and their status lacked a merger or a coordinator. The sanitizer builds were linking 5 GB of programs
 beside them, and the C++ tests and the simulation were running too. Niceness does not order the disk's queue.
 
 | The Python tests, on 32 virtual cores that lost 25-45% to their host | Share of the time in which a task waited for the disk | Load average |

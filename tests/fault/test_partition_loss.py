@@ -5,7 +5,7 @@ import shlex
 
 import pytest
 
-from fault.fault_cluster import RECOVERY_TIMEOUT_SECONDS, has_three_members, run_fault_cluster
+from fault.fault_cluster import FAST_SETTINGS, RECOVERY_TIMEOUT_SECONDS, has_three_members, run_fault_cluster
 from fault.file_damage import list_wal_files, truncate_file
 from support.waiting import wait_until
 
@@ -244,7 +244,8 @@ def test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up(tmp
 
 
 def test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims(tmp_path):
-    with run_fault_cluster(tmp_path, keepers=7) as cluster:
+    # Once a story has archived events, accept-loss needs a merger.
+    with run_fault_cluster(tmp_path, {"tiers.archive_after": "1h"}, keepers=7) as cluster:
 
         def reshard_story(shard_count):
             cluster.run_client_command("story", "reshard", CLAIM_STORY, f"--shards={shard_count}", "--timeout=1m")
@@ -271,6 +272,9 @@ def test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims(tmp_path):
                 for name in names:
                     cluster.wipe_node(name)
         wait_until(reopen_advised_partitions, RECOVERY_TIMEOUT_SECONDS)
+        for name in cluster.list_node_names("merger"):
+            cluster.kill_node(name)
+        cluster.start_nodes(FAST_SETTINGS)
         cluster.wait_for_watermark(CLAIM_STORY, "archived_through")
 
         assert not any(run_claim(cluster, claim_id, "second").record.get("won") for claim_id in claim_ids)
