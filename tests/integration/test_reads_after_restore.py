@@ -228,6 +228,7 @@ def test_connected_client_does_not_find_a_lost_story(cluster, client, tmp_path):
     reads = [
         lambda source: source.replay(timeout=60),
         lambda source: source.replay(timestamp, timestamp + 1, timeout=60),
+        lambda source: source.replay(timestamp - 60 * 10**9, timestamp - 59 * 10**9, timeout=60),  # Needs no keeper.
     ]
     cases = [(storylog.connect(cluster.endpoint).stories([path]), read) for path in ("c/new", "new") for read in reads]
     for source, read in cases:

@@ -114,6 +114,22 @@ TEST_F(ReplayTest, RejectsInvalidArguments) {
   EXPECT_EQ(run_replay({}, {"c/s", "c/missing"})->get_error_code(), ErrorCode::kNotFound);
 }
 
+TEST_F(ReplayTest, CachedLayoutOfALostStoryAnswersNoRangeBeforeItsCreation) {
+  const ReplayOptions options{.start = simulator.get_time() - 1ms, .end = simulator.get_time()};
+  simulator.run_for(1s);
+  model.create_story("lost/s");
+  const std::vector<std::string> sources = {"lost/s", "lost"};
+  for (const std::string& source : sources) expect_complete(*run_replay(options, {source}), "lost/");
+
+  const auto send_not_found = [](const auto& /*request*/, const auto& responder) {
+    responder.send_error({ErrorCode::kNotFound, "the restored cluster lacks it"});
+  };
+  cluster.coordinator.server->register_handler<GetStoryRequest>(send_not_found);
+  cluster.coordinator.server->register_handler<ResolveStoryRequest>(send_not_found);
+  for (const std::string& source : sources)
+    EXPECT_EQ(run_replay(options, {source})->get_error_code(), ErrorCode::kNotFound) << source;
+}
+
 TEST_F(ReplayTest, NeedsNoKeeperForARangeBeforeTheCreationOfAStory) {
   const Timestamp end = simulator.get_time();
   simulator.run_for(1s);

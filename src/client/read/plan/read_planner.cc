@@ -280,14 +280,16 @@ void ReadPlanner::handle_refresh(size_t index, const Result<GetStoryReply>& repl
   if (!reply &&
       (reply.error().code == ErrorCode::kUnauthenticated || reply.error().code == ErrorCode::kPermissionDenied))
     return finish_planning(reply.error());
-  if (reply) {
-    StoryLayout& layout = get_layout(index);
-    if (!reply->layout) {
-      session_.invalidate_story(layout.story.path, layout.story.id);
-      return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", layout.story.path));
-    }
-    layout = session_.cache_layout(reply->layout->story.path, *reply->layout);
+  StoryLayout& layout = get_layout(index);
+  // A recovery has lost the story. A follow learns that from its keepers, but a replay may need none.
+  const bool is_lost = !reply && reply.error().code == ErrorCode::kNotFound && specification_.wait;
+  if (is_lost || (reply && !reply->layout)) {
+    session_.invalidate_story(layout.story.path, layout.story.id);
+    if (is_lost && specification_.requires_fresh_layouts) return finish_planning(reply.error());
+    // The caller then resolves the path again.
+    return finish_planning(make_error(ErrorCode::kExpired, "{} was deleted", layout.story.path));
   }
+  if (reply) layout = session_.cache_layout(reply->layout->story.path, *reply->layout);
   refresh_layouts();
   finish_if_resolved();
 }
