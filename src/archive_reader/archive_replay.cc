@@ -212,8 +212,10 @@ class ArchivePlanner {
   }
 
   Result<void> resolve_range(const std::optional<TimeBound>& end, Timestamp now) {
-    for (const auto& [path, story] : stories_)
-      now = std::max({now, story.catalog.merged_through, get_complete_through(story)});
+    for (const auto& [path, story] : stories_) {
+      // The watermarks of a deleted catalog are Timestamp::max().
+      if (!story.catalog.is_deleted()) now = std::max({now, story.catalog.merged_through, get_complete_through(story)});
+    }
     end_ = end ? resolve_bound(*end, now) : find_archived_end();
     // An empty range there would claim that the archive is complete through its start.
     if (!end && options_.start && resolve_bound(*options_.start, now) > end_) end_ = now;

@@ -198,6 +198,20 @@ TEST_F(BackupContentTest, SegmentBelowTheLostExtentIsUsedWithoutLastRestore) {
                         store_segment(story_, 30, 51, /*is_lost=*/true), store_segment(story_, 51, 60)});
 }
 
+TEST_F(BackupContentTest, CatalogOfADeletedStoryDoesNotAdvanceNow) {
+  const StoryDescriptor deleted{.id = {3}, .path = "other/deleted", .created_at = make_time(3)};
+  image_.put_record(make_story_key(deleted.path), StoryRecord{.story = deleted, .state = StoryState::kDeleted});
+  image_.put_catalog_record(deleted.id, {}, {.expired_through = Timestamp::max(), .merged_through = Timestamp::max()});
+  publish_extents(story_, {store_segment(story_, 0, 60), store_segment(story_, 60, 90)});
+  store_metadata();
+  const auto scan = start_archive_replay(store_, {story_.path}, {.start = Now{-50s}}, Now{}, make_time(100));
+  ASSERT_TRUE(scan);
+  const Result<EventBatch> batch = (*scan)->read_batch();
+  EXPECT_EQ(batch->events.size(), 1);
+  EXPECT_EQ(batch->verdict.value().start, make_time(50));
+  EXPECT_EQ(batch->verdict.value().end, make_time(100));
+}
+
 // The registry and the story are archived through 200 s, and the metadata through 97 s.
 class LostRegistryRangeTest : public BackupContentTest {
  protected:
