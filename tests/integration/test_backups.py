@@ -1,6 +1,7 @@
 """A restored archive reports as lost what it cannot vouch for, and nothing else."""
 
 import glob
+import json
 import shutil
 import time
 from pathlib import Path
@@ -9,6 +10,7 @@ import pytest
 
 import storylog
 from support.cli import run_storylog
+from support.etcd import EtcdOperator
 from support.recovery import (
     SETTINGS,
     append_events,
@@ -204,6 +206,12 @@ def test_copy_that_starts_with_the_metadata_tolerates_a_replaced_pack_between_an
         assert cluster.replay_events("c", f"--end={end}", "--wait=60s") == expected_events, backup.name
 
 
+def list_mirror_objects(directory):
+    """Returns the base revision and the revision of each object, by its path. The base of a snapshot is 0."""
+    paths = directory.glob("-".join(["?" * 8, *3 * ["?" * 16]]))
+    return {path: (int(path.name.split("-")[2], 16), int(path.name.split("-")[1], 16)) for path in paths}
+
+
 @pytest.mark.parametrize("is_running", [True, False], ids=["running", "stopped"])
 def test_lost_metadata_object_restores_no_revoked_token(start_cluster, is_running):
     cluster = start_cluster(settings=SETTINGS, is_secure=True)
@@ -213,18 +221,22 @@ def test_lost_metadata_object_restores_no_revoked_token(start_cluster, is_runnin
     with secure.connect_client(secure.admin_token) as client:
         end = append_events(client, "c/s")[-1][0] + 1
         wait_until_chronicle_archived(cluster, "c", end)
-        earlier_objects = set(metadata.iterdir())
-        secure.run_admin_command("token", "revoke", token["id"])
-        wait_until_chronicle_archived(cluster, "later", append_events(client, "later/s")[-1][0] + 1)
-        lost_objects = set(metadata.iterdir()) - earlier_objects
-        wait_until_chronicle_archived(cluster, "last", append_events(client, "last/s")[-1][0] + 1)
+    etcd = EtcdOperator(cluster)
+    secure.run_admin_command("token", "revoke", token["id"])
+    listing = json.loads(etcd.run_etcdctl("get", "--prefix", "/storylog/tokens/", "--write-out=json"))
+    revocation_revision = max(entry["mod_revision"] for entry in listing["kvs"])
+    # Only a later change reveals the gap, and nothing waits for the archive's mirror.
+    wait_until(lambda: any(base >= revocation_revision for base, _ in list_mirror_objects(metadata).values()))
     if not is_running:
         kill_all_nodes(cluster)
-    snapshots = set(metadata.glob("*-0000000000000000-" + "?" * 16))
-    for path in lost_objects:
-        path.unlink(missing_ok=True)
+    objects = list_mirror_objects(metadata)
+    for path, (base, revision) in objects.items():
+        if base < revocation_revision <= revision:  # That includes each later snapshot.
+            path.unlink()
     if is_running:
-        wait_until(lambda: set(metadata.glob("*-0000000000000000-" + "?" * 16)) - snapshots)
+        wait_until(
+            lambda: any(base == 0 and path not in objects for path, (base, _) in list_mirror_objects(metadata).items())
+        )
     restore_archive(cluster, options=["--keep-tokens"])
 
     refusal = secure.run_command(token["token"], "replay", "c/s", f"--end={end}", expected_status=1)
