@@ -14,9 +14,8 @@ Two guesses were rejected.
 - "Without an archive, take the lineage with the newest content." A rehearsal at ten and a disaster at noon leave the same bytes as a real restore at ten. So the command fails, and names the candidates.
 - "A lineage without a backup takes any backup of its cluster." That restores a rehearsal over an original whose own backups are elsewhere. It may take only an ancestor's.
 
-A second tester restored production at the site of a rehearsal, whose archive then selected the rehearsal's older backup. So the archive of a restored cluster decides nothing once another lineage has made a backup after its first. A restored original therefore needs names too, if a rehearsal shares its location.
-
-**What remains.** A rehearsal whose backups all follow the original's last one, as they can after `--keep-last`, still counts as its successor. And an interrupted restore has erased the archive's identity, so with two lineages its repetition needs the backup's name.
+A second tester restored production at the site of a rehearsal, whose archive then selected the rehearsal's older backup. The first repair compared the other lineages with the archive's oldest backup.
+It had [three faults of its own](latest-with-several-lineages.md).
 
 **Cost.** After a real restore, `--keep-last` no longer deletes the last `N` backups from before it, and `latest` needs a readable archive until the operator deletes those by name. Each `latest` reads
 all manifests and the archive's mirror. A rehearsal on copies of the data directories is no restore, and remains one lineage with its original.

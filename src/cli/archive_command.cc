@@ -1,5 +1,6 @@
 #include "cli/archive_command.h"
 
+#include "recovery/backup/backup_restore.h"
 #include "recovery/backup/manifest_store.h"
 
 namespace storylog::cli {
@@ -51,7 +52,8 @@ Result<std::unique_ptr<ObjectStore>> open_archive(const ArchiveArguments& argume
   if (!arguments.backup_name) return open_archive(*options, runtime);
   Result<std::unique_ptr<ObjectStore>> location = open_backup_location(*options, runtime);
   Result<Backup> backup =
-      location ? load_named_backup(**location, *arguments.backup_name, *options, runtime) : location.error();
+      location ? load_named_backup(**location, *arguments.backup_name, BackupUse::kRecovery, *options, runtime)
+               : location.error();
   if (!backup) return backup.error();
   return std::make_unique<BackupStore>(OpenBackup{std::move(*location), std::move(backup->objects)});
 }
@@ -76,16 +78,20 @@ Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& o
 }
 
 ArchiveIdentity identify_archive(const ServerOptions& options, Runtime& runtime) {
+  if (const std::optional<Lineage> lineage = find_restored_lineage(options.archive, runtime))
+    return {.cluster = lineage->cluster, .restored_lineage = lineage};
   const Result<ClusterId> cluster = find_archive_cluster(options.archive, runtime);
   if (!cluster) return {};
   const Result<std::unique_ptr<ObjectStore>> archive = open_archive(options, runtime);
-  return {*cluster, archive ? find_archived_cluster_record(**archive) : std::nullopt};
+  ArchiveIdentity identity = archive ? read_archive_identity(**archive) : ArchiveIdentity();
+  identity.cluster = *cluster;
+  return identity;
 }
 
-Result<Backup> load_named_backup(ObjectStore& location, const std::string& name, const ServerOptions& options,
-                                 Runtime& runtime) {
-  return load_backup(location, name,
-                     name == kLatestBackupName ? identify_archive(options, runtime) : ArchiveIdentity());
+Result<Backup> load_named_backup(ObjectStore& location, const std::string& name, BackupUse use,
+                                 const ServerOptions& options, Runtime& runtime) {
+  return load_backup(location, name, name == kLatestBackupName ? identify_archive(options, runtime) : ArchiveIdentity(),
+                     use);
 }
 
 ExitStatus report_archive_error(const Error& error, Output& output) {

@@ -40,8 +40,8 @@ Result<std::unique_ptr<ObjectStore>> open_backup_location(const ServerOptions& o
 // Returns as much as can be read of the configured archive.
 ArchiveIdentity identify_archive(const ServerOptions& options, Runtime& runtime);
 // `name` may be kLatestBackupName, which depends on the configured archive.
-Result<Backup> load_named_backup(ObjectStore& location, const std::string& name, const ServerOptions& options,
-                                 Runtime& runtime);
+Result<Backup> load_named_backup(ObjectStore& location, const std::string& name, BackupUse use,
+                                 const ServerOptions& options, Runtime& runtime);
 
 // Reports kInvalidArgument as a usage error.
 ExitStatus report_archive_error(const Error& error, Output& output);

@@ -122,7 +122,7 @@ Result<ExitStatus> run_list(const BackupContext& context) {
 
 Result<ExitStatus> run_verify(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
-  const Result<Backup> backup = load_named_backup(location, arguments.name, options, runtime);
+  const Result<Backup> backup = load_named_backup(location, arguments.name, BackupUse::kMaintenance, options, runtime);
   const Result<BackupVerification> result = backup ? verify_backup(location, *backup) : backup.error();
   if (!result) return result.error();
   const ArchiveVerification& report = result->archive;
@@ -148,10 +148,12 @@ Result<ExitStatus> run_verify(const BackupContext& context) {
 
 Result<ExitStatus> run_restore(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
-  const Result<Backup> backup = load_named_backup(location, arguments.name, options, runtime);
+  const Result<Backup> backup = load_named_backup(location, arguments.name, BackupUse::kRecovery, options, runtime);
+  RestoreOptions restore_options = arguments.restore;
+  restore_options.is_latest = arguments.name == kLatestBackupName;
   const Result<std::vector<std::string>> paths = backup ? list_backup_stories(location, *backup) : backup.error();
   const Result<RestoredBackup> result =
-      paths ? restore_backup(location, *backup, options.archive, runtime, arguments.restore) : paths.error();
+      paths ? restore_backup(location, *backup, options.archive, runtime, restore_options) : paths.error();
   if (!result) return result.error();
   write_damaged_keys(result->damaged_keys, output);
   const BackupManifest& manifest = backup->manifest;

@@ -30,7 +30,8 @@ Result<void> resolve_latest_name(ObjectStore& location, const std::vector<std::s
     named = {.latest_name = record.latest_name, .cluster = record.cluster, .last_restore = record.last_restore};
     return {};
   }
-  const Result<std::string> name = resolve_backup_name(location, names, std::string(kLatestBackupName), archive);
+  const Result<std::string> name =
+      resolve_backup_name(location, names, std::string(kLatestBackupName), archive, BackupUse::kMaintenance);
   const Result<BackupManifest> manifest = name ? read_backup_manifest(location, *name) : name.error();
   const Result<Lineage> lineage = manifest ? read_lineage(location, *manifest) : manifest.error();
   if (!lineage) return lineage.error();

@@ -1,5 +1,6 @@
 #include "recovery/backup/backup_restore.h"
 
+#include <charconv>
 #include <mutex>
 
 #include "core/names.h"
@@ -35,6 +36,29 @@ Result<bool> has_archive_object(ObjectStore& store, const std::string& prefix) {
     if (page->size() < kPageSize) return false;
     start_after = page->back().key;
   }
+}
+
+constexpr std::string_view kLineageTag = "-latest-";  // In a marker's key, it precedes the two ids of a Lineage.
+
+Result<LocationOwner> make_restore_owner(ObjectStore& location, const Backup& backup, const RestoreOptions& options,
+                                         uint64_t id) {
+  LocationOwner owner = LocationOwner::make_unfinished_restore(id);
+  if (!options.is_latest) return owner;
+  const Result<Lineage> lineage = read_lineage(location, backup.manifest);
+  if (!lineage) return lineage.error();
+  owner.name += fmt::format("{}{:016x}-{:016x}", kLineageTag, lineage->cluster, lineage->last_restore);
+  return owner;
+}
+
+std::optional<Lineage> parse_marker_lineage(std::string_view key) {
+  const size_t tag_offset = key.find(kLineageTag);
+  if (tag_offset == std::string_view::npos) return std::nullopt;
+  const char* const end = key.data() + key.size();
+  Lineage lineage;
+  const auto cluster = std::from_chars(key.data() + tag_offset + kLineageTag.size(), end, lineage.cluster.value, 16);
+  if (cluster.ec != std::errc() || cluster.ptr == end) return std::nullopt;
+  const auto restore = std::from_chars(cluster.ptr + 1, end, lineage.last_restore.value, 16);
+  return restore.ec == std::errc() ? std::optional(lineage) : std::nullopt;
 }
 
 class Restore {
@@ -289,8 +313,9 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
   if (members->empty())
     return Error{ErrorCode::kInvalidArgument, "set archive.directory or archive.s3.*, with --config or --set"};
   const std::string first_location = members->front().location;
-  const LocationOwner restore_owner = LocationOwner::make_unfinished_restore(runtime.generate_random());
-  Restore restore(location, backup, std::move(*members), options, restore_owner);
+  const Result<LocationOwner> restore_owner = make_restore_owner(location, backup, options, runtime.generate_random());
+  if (!restore_owner) return restore_owner.error();
+  Restore restore(location, backup, std::move(*members), options, *restore_owner);
   const Result<DestinationState> state = restore.inspect_destination();
   if (!state) return state.error();
   const bool has_data = *state == DestinationState::kArchive || *state == DestinationState::kRemains;
@@ -326,11 +351,25 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
   }
 
   if (auto marked = restore.mark_unfinished(); !marked) return marked.error();
-  const auto archive = create_partitioned_object_store(std::move(*members), restore_owner);
+  const auto archive = create_partitioned_object_store(std::move(*members), *restore_owner);
   Result<RestoredBackup> result = restore.copy_objects(*archive, *state == DestinationState::kEmpty);
   if (auto marked = result && result->is_finished ? restore.mark_finished() : Result<void>(); !marked)
     return marked.error();
   return result;
+}
+
+std::optional<Lineage> find_restored_lineage(const ArchiveOptions& destination, Runtime& runtime) {
+  const Result<std::vector<ArchiveMember>> members = create_members(destination, runtime);
+  if (!members) return std::nullopt;
+  std::set<std::optional<Lineage>> lineages;
+  for (const ArchiveMember& member : *members) {
+    const Result<std::set<std::string>> keys = list_marker_keys(*member.store);
+    if (!keys) return std::nullopt;
+    for (const std::string& key : *keys) {
+      if (is_restore_marker(key) && get_final_key(key) == key) lineages.insert(parse_marker_lineage(key));
+    }
+  }
+  return lineages.size() == 1 ? *lineages.begin() : std::nullopt;
 }
 
 Result<std::vector<std::string>> list_backup_stories(ObjectStore& location, const Backup& backup) {

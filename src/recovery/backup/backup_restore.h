@@ -1,7 +1,7 @@
 #pragma once
 
 #include "recovery/archive_verification.h"
-#include "recovery/backup/backup_manifest.h"
+#include "recovery/backup/backup_selection.h"
 #include "storage/object_store/archive_options.h"
 
 namespace storylog {
@@ -9,6 +9,7 @@ namespace storylog {
 struct RestoreOptions {
   bool replaces_archive = false;  // The destination may hold an archive of the backup's cluster, or one without events.
   bool allows_damage = false;     // Finish although stored objects are missing or damaged.
+  bool is_latest = false;         // The backup was given as kLatestBackupName. See find_restored_lineage.
 };
 
 struct RestoredBackup {
@@ -31,6 +32,10 @@ struct RestoredBackup {
 // except those that its catalog needs.
 Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backup, const ArchiveOptions& destination,
                                       Runtime& runtime, const RestoreOptions& options);
+
+// Returns the lineage of the backup that an unfinished restore into `destination` was given as kLatestBackupName. Its
+// markers name that lineage, because they replace the identity that has selected it. Blocks.
+std::optional<Lineage> find_restored_lineage(const ArchiveOptions& destination, Runtime& runtime);
 
 // Returns the paths of the stories that a restore yields, without deleted ones. Blocks.
 Result<std::vector<std::string>> list_backup_stories(ObjectStore& location, const Backup& backup);

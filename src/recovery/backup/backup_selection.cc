@@ -2,18 +2,32 @@
 
 #include "core/format.h"
 #include "metadata/mirror/mirror_objects.h"
+#include "metadata/unknown_time.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/object_transfer.h"
+#include "recovery/metadata_image.h"
 #include "recovery/metadata_rebuild.h"
 
 namespace storylog {
 namespace {
 
-Result<ClusterRecord> read_cluster_record(ObjectStore& archive) {
-  const Result<std::optional<MirrorObject>> mirror = load_mirror(archive);
+Result<ArchiveIdentity> read_mirrored_identity(ObjectStore& archive) {
+  Result<std::optional<MirrorObject>> mirror = load_mirror(archive);
   if (!mirror) return mirror.error();
   if (!*mirror) return Error{ErrorCode::kDataLoss, "it has no intact snapshot of the metadata"};
-  return decode_cluster_record(**mirror);
+  const ClusterRecord record = decode_cluster_record(**mirror);
+  MetadataImage image(std::move((*mirror)->values));
+  LineagePeriod period{.end = image.get_known_through()};
+  if (const uint64_t range_count = image.count_restored_ranges(); range_count > 0)
+    period.start = image.find_record<UnknownTimeRecord>(kUnknownTimeKey).value().ranges.at(range_count - 1).end;
+  return ArchiveIdentity{record.id, record, period};
+}
+
+Result<ArchiveIdentity> read_backup_identity(ObjectStore& location, const BackupManifest& manifest) {
+  const Result<BackupObjects> objects = read_backup_objects(location, manifest);
+  if (!objects) return objects.error();
+  ManifestStore store(location, *objects);
+  return read_mirrored_identity(store);
 }
 
 Error make_unknown_latest_error(const std::string& name, const Error& cause) {
@@ -26,49 +40,66 @@ bool may_descend_from(const ArchiveIdentity& archive, const Lineage& lineage) {
          std::ranges::count(archive.record->recoveries, lineage.last_restore) > 0;
 }
 
-// Returns whether the archive's cluster was restored, and another lineage has made a backup after its first one. The
-// archive may then be a rehearsal's, and does not tell which is meant. `backups` is sorted by age.
-Result<bool> has_concurrent_lineage(ObjectStore& location, const std::vector<ListedBackup>& backups,
-                                    const ArchiveIdentity& archive) {
-  if (!archive.record || !archive.record->last_restore) return false;
-  bool has_own_backup = false;
-  for (const auto& [name, manifest] : backups) {
-    if (manifest.cluster != archive.cluster) continue;
-    const Result<Lineage> lineage = read_lineage(location, manifest);
-    if (!lineage && is_object_lost(lineage.error())) continue;
-    if (!lineage) return make_unknown_latest_error(name, lineage.error());
-    if (archive.may_have_lineage(*lineage)) {
-      has_own_backup = true;
-    } else if (has_own_backup) {
-      return true;
-    }
+struct LineageBackups {
+  const ListedBackup* newest = nullptr;
+  Timestamp oldest_time;
+};
+using Lineages = std::map<Lineage, LineageBackups>;
+
+// Returns whether `other` was restored from the lineage of `restore` before that one's `end`, as a rehearsal is.
+Result<bool> is_rehearsal_of(ObjectStore& location, const LineageBackups& other, RecoveryId restore, Timestamp end) {
+  const Result<ArchiveIdentity> identity = read_backup_identity(location, other.newest->manifest);
+  if (!identity && is_object_lost(identity.error())) return false;
+  if (!identity) return make_unknown_latest_error(other.newest->name, identity.error());
+  const bool is_descendant = !restore || std::ranges::count(identity->record.value().recoveries, restore) > 0;
+  return is_descendant && std::min(identity->period.start, other.oldest_time) < end;
+}
+
+// Returns whether production may have continued in another lineage: one that outlasted the restore of `own`, which is
+// then a rehearsal, or one that was restored after its end.
+Result<bool> may_be_superseded(ObjectStore& location, const Lineages& lineages, const Lineage& own,
+                               LineagePeriod period) {
+  period.start = own.last_restore ? std::min(period.start, lineages.at(own).oldest_time) : Timestamp::min();
+  period.end = std::max(period.end, lineages.at(own).newest->manifest.metadata_time);
+  for (const auto& [lineage, other] : lineages) {
+    if (lineage == own || other.newest->manifest.metadata_time <= period.start) continue;
+    const Result<bool> is_rehearsal = is_rehearsal_of(location, other, own.last_restore, period.end);
+    if (!is_rehearsal) return is_rehearsal.error();
+    if (!*is_rehearsal) return true;
   }
   return false;
 }
 
 // `backups` is sorted by age.
 Result<std::string> select_latest_backup(ObjectStore& location, const std::vector<ListedBackup>& backups,
-                                         const ArchiveIdentity& archive) {
+                                         const ArchiveIdentity& archive, BackupUse use) {
+  std::optional<Lineage> own = archive.restored_lineage;
+  if (!own && archive.record) own = Lineage{archive.cluster, archive.record->last_restore};
+  const bool is_own_trusted = use == BackupUse::kMaintenance || archive.restored_lineage;
   const auto is_same_cluster = [&](const ListedBackup& backup) { return backup.manifest.cluster == archive.cluster; };
   const bool has_same_cluster = std::ranges::any_of(backups, is_same_cluster);
-  const Result<bool> may_be_rehearsal = has_concurrent_lineage(location, backups, archive);
-  if (!may_be_rehearsal) return may_be_rehearsal.error();
-  std::map<Lineage, std::string> latest_names;
+  Lineages lineages;
   for (size_t index = backups.size(); index-- > 0;) {
-    const auto& [name, manifest] = backups[index];
-    if (has_same_cluster && manifest.cluster != archive.cluster) continue;
-    const Result<Lineage> lineage = read_lineage(location, manifest);
-    if (!lineage && !latest_names.empty() && is_object_lost(lineage.error())) continue;
-    if (!lineage) return make_unknown_latest_error(name, lineage.error());
-    if (has_same_cluster && archive.record && !*may_be_rehearsal && archive.may_have_lineage(*lineage)) return name;
-    latest_names.try_emplace(*lineage, name);
+    const ListedBackup& backup = backups[index];
+    if (has_same_cluster && !is_same_cluster(backup)) continue;
+    const Result<Lineage> lineage = read_lineage(location, backup.manifest);
+    if (!lineage && !lineages.empty() && is_object_lost(lineage.error())) continue;
+    if (!lineage) return make_unknown_latest_error(backup.name, lineage.error());
+    if (*lineage == own && is_own_trusted) return backup.name;
+    lineages.try_emplace(*lineage, LineageBackups{&backup}).first->second.oldest_time = backup.manifest.metadata_time;
   }
-  if (latest_names.size() == 1 && may_descend_from(archive, latest_names.begin()->first))
-    return latest_names.begin()->second;
+  if (own && lineages.contains(*own)) {
+    const Result<bool> is_ambiguous = may_be_superseded(location, lineages, *own, archive.period);
+    if (!is_ambiguous) return is_ambiguous.error();
+    if (!*is_ambiguous) return lineages.at(*own).newest->name;
+  }
+  if (lineages.size() == 1 && !archive.restored_lineage && may_descend_from(archive, lineages.begin()->first))
+    return lineages.begin()->second.newest->name;
   std::string candidates;
-  for (const auto& [lineage, name] : latest_names)
-    candidates +=
-        fmt::format(" {} (cluster_id={:016x} restore_id={:016x})", name, lineage.cluster, lineage.last_restore);
+  for (const auto& [lineage, lineage_backups] : lineages) {
+    candidates += fmt::format(" {} (cluster_id={:016x} restore_id={:016x})", lineage_backups.newest->name,
+                              lineage.cluster, lineage.last_restore);
+  }
   return make_error(ErrorCode::kInvalidArgument,
                     "`latest` is ambiguous, because the configured archive does not tell which cluster and restore is "
                     "meant; give one of:{}",
@@ -76,7 +107,7 @@ Result<std::string> select_latest_backup(ObjectStore& location, const std::vecto
 }
 
 Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<std::string>& names,
-                                       const ArchiveIdentity& archive) {
+                                       const ArchiveIdentity& archive, BackupUse use) {
   std::vector<ListedBackup> backups;
   std::optional<std::pair<std::string, Error>> last_unreadable;
   for (const std::string& name : names) {
@@ -91,7 +122,7 @@ Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<
   }
   if (backups.empty()) return make_unknown_latest_error(last_unreadable->first, last_unreadable->second);
   sort_by_age(backups);
-  Result<std::string> latest_name = select_latest_backup(location, backups, archive);
+  Result<std::string> latest_name = select_latest_backup(location, backups, archive, use);
   // One that was committed earlier can be newer only if the two have overlapped.
   if (latest_name && last_unreadable && last_unreadable->first > *latest_name)
     return make_unknown_latest_error(last_unreadable->first, last_unreadable->second);
@@ -100,19 +131,16 @@ Result<std::string> find_latest_backup(ObjectStore& location, const std::vector<
 
 }  // namespace
 
-std::optional<ClusterRecord> find_archived_cluster_record(ObjectStore& archive) {
-  Result<ClusterRecord> record = read_cluster_record(archive);
-  return record ? std::optional(std::move(*record)) : std::nullopt;
+ArchiveIdentity read_archive_identity(ObjectStore& archive) {
+  Result<ArchiveIdentity> identity = read_mirrored_identity(archive);
+  return identity ? std::move(*identity) : ArchiveIdentity();
 }
 
 Result<Lineage> read_lineage(ObjectStore& location, const BackupManifest& manifest) {
   if (manifest.last_restore) return Lineage{manifest.cluster, *manifest.last_restore};
-  const Result<BackupObjects> objects = read_backup_objects(location, manifest);
-  if (!objects) return objects.error();
-  ManifestStore store(location, *objects);
-  const Result<ClusterRecord> record = read_cluster_record(store);
-  if (!record) return record.error();
-  return Lineage{manifest.cluster, record->last_restore};
+  const Result<ArchiveIdentity> identity = read_backup_identity(location, manifest);
+  if (!identity) return identity.error();
+  return Lineage{manifest.cluster, identity->record.value().last_restore};
 }
 
 void sort_by_age(std::vector<ListedBackup>& backups) {
@@ -122,16 +150,17 @@ void sort_by_age(std::vector<ListedBackup>& backups) {
 }
 
 Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
-                                        const std::string& name, const ArchiveIdentity& archive) {
-  if (name == kLatestBackupName && !names.empty()) return find_latest_backup(location, names, archive);
+                                        const std::string& name, const ArchiveIdentity& archive, BackupUse use) {
+  if (name == kLatestBackupName && !names.empty()) return find_latest_backup(location, names, archive, use);
   if (std::ranges::count(names, name) > 0) return name;
   return make_error(ErrorCode::kNotFound, "the location has no backup {:?}; see `storylog backup list`", name);
 }
 
-Result<Backup> load_backup(ObjectStore& location, const std::string& name, const ArchiveIdentity& archive) {
+Result<Backup> load_backup(ObjectStore& location, const std::string& name, const ArchiveIdentity& archive,
+                           BackupUse use) {
   const Result<std::vector<std::string>> names = list_backup_names(location);
   const Result<std::string> resolved_name =
-      names ? resolve_backup_name(location, *names, name, archive) : names.error();
+      names ? resolve_backup_name(location, *names, name, archive, use) : names.error();
   if (!resolved_name) return resolved_name.error();
   Result<BackupManifest> manifest = read_backup_manifest(location, *resolved_name);
   Result<BackupObjects> objects = manifest ? read_backup_objects(location, *manifest) : manifest.error();

@@ -18,14 +18,27 @@ struct Lineage {
   auto operator<=>(const Lineage&) const = default;
 };
 
+// The cluster times between which a lineage is known to have run.
+struct LineagePeriod {
+  Timestamp start = Timestamp::max();  // Its restore was no later.
+  Timestamp end;
+};
+
 // What a command knows about the archive that its settings name.
 struct ArchiveIdentity {
   ClusterId cluster;                    // Zero if it has no readable marker.
   std::optional<ClusterRecord> record;  // Absent if it has no readable metadata.
+  LineagePeriod period;
+  std::optional<Lineage> restored_lineage;  // That of kLatestBackupName in an unfinished restore.
 
   bool may_have_lineage(const Lineage& lineage) const {
     return (!cluster || cluster == lineage.cluster) && (!record || record->last_restore == lineage.last_restore);
   }
+};
+
+enum class BackupUse {
+  kMaintenance,  // The command concerns the backups of the archive's own lineage.
+  kRecovery,     // It needs production's events, but the archive may be a rehearsal's or an abandoned site's.
 };
 
 struct ListedBackup {
@@ -33,8 +46,8 @@ struct ListedBackup {
   BackupManifest manifest;
 };
 
-// Returns nullopt without a readable mirror.
-std::optional<ClusterRecord> find_archived_cluster_record(ObjectStore& archive);
+// Returns the identity that the mirror states, which is empty if that is unreadable.
+ArchiveIdentity read_archive_identity(ObjectStore& archive);
 
 // Reads the backup's metadata if its manifest does not record the lineage.
 Result<Lineage> read_lineage(ObjectStore& location, const BackupManifest& manifest);
@@ -43,12 +56,15 @@ Result<Lineage> read_lineage(ObjectStore& location, const BackupManifest& manife
 void sort_by_age(std::vector<ListedBackup>& backups);
 
 // Returns the element of `names` that `name` stands for, or kNotFound. kLatestBackupName stands for the newest backup
-// of the archive's lineage. If there is none, the backups of its cluster, or else all, must have one lineage, which
-// must not have branched off the archive's. Otherwise it returns kInvalidArgument.
+// of the archive's lineage. For kRecovery, each other lineage of the cluster must have ended before that one began, or
+// have branched off it while it ran. Failing that, the backups of the cluster, or else all, must have one lineage,
+// which must not have branched off the archive's. Otherwise it returns kInvalidArgument.
 Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
-                                        const std::string& name, const ArchiveIdentity& archive);
+                                        const std::string& name, const ArchiveIdentity& archive,
+                                        BackupUse use = BackupUse::kRecovery);
 
 // See resolve_backup_name.
-Result<Backup> load_backup(ObjectStore& location, const std::string& name, const ArchiveIdentity& archive = {});
+Result<Backup> load_backup(ObjectStore& location, const std::string& name, const ArchiveIdentity& archive = {},
+                           BackupUse use = BackupUse::kRecovery);
 
 }  // namespace storylog

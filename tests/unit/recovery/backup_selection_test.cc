@@ -24,8 +24,17 @@ class BackupSelectionTest : public BackupTest {
     }
   }
 
-  Result<std::string> find_latest(const ArchiveIdentity& archive) {
-    return resolve_backup_name(location_, *list_backup_names(location_), "latest", archive);
+  Result<std::string> find_latest(const ArchiveIdentity& archive, BackupUse use = BackupUse::kRecovery) {
+    return resolve_backup_name(location_, *list_backup_names(location_), "latest", archive, use);
+  }
+
+  std::string make_restored_backup_at(int saved_seconds, const ClusterRecord& cluster, int restore_seconds) {
+    image_.put_record(kUnknownTimeKey, UnknownTimeRecord{{{make_time(97), make_time(restore_seconds)}}});
+    return make_backup_at(saved_seconds, cluster);
+  }
+
+  static ArchiveIdentity make_identity(const ClusterRecord& cluster, int end_seconds) {
+    return {{1}, cluster, {.end = make_time(end_seconds)}};
   }
 
   const ClusterRecord original_{.id = {1}};
@@ -38,7 +47,7 @@ TEST_F(BackupSelectionTest, BackupsOfARehearsalNeverStandForTheOriginals) {
     const std::vector names = {make_backup_at(100, original_), make_backup_at(110, rehearsal_),
                                make_backup_at(120, rehearsal_)};
     if (has_old_manifests) rewrite_manifests_as_release_0_5_0();
-    EXPECT_EQ(*find_latest({{1}, original_}), names[0]);
+    EXPECT_EQ(*find_latest(make_identity(original_, 115)), names[0]);
     EXPECT_EQ(*find_latest({{1}, rehearsal_}), names[2]);
     for (const ClusterId cluster : {ClusterId(), ClusterId{1}})
       EXPECT_THAT(find_latest({cluster}), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
@@ -61,6 +70,43 @@ TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingOnceTheOriginalWasR
   make_backup_at(110, rehearsal_);
   const std::string name = make_backup_at(120, {.id = {1}, .recoveries = {{8}}, .last_restore = {8}});
   EXPECT_THAT(find_latest({{1}, rehearsal_}), FailsWith(ErrorCode::kInvalidArgument, name));
+}
+
+TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingAlthoughItHasOnlyTheNewestBackups) {
+  const std::string original_name = make_backup_at(120, original_);
+  const std::string rehearsal_name = make_restored_backup_at(130, rehearsal_, 110);
+  const ArchiveIdentity archive = read_archive_identity(archive_);
+  EXPECT_THAT(find_latest(archive), FailsWith(ErrorCode::kInvalidArgument, original_name));
+  EXPECT_EQ(*find_latest(archive, BackupUse::kMaintenance), rehearsal_name);
+}
+
+TEST_F(BackupSelectionTest, ArchiveOfAnAbandonedSiteDecidesNothingOnceItsSuccessorHasABackup) {
+  const std::string original_name = make_backup_at(100, original_);
+  const std::string successor_name = make_restored_backup_at(130, rehearsal_, 110);
+  EXPECT_EQ(*find_latest(read_archive_identity(archive_)), successor_name);
+  EXPECT_THAT(find_latest(make_identity(original_, 109)), FailsWith(ErrorCode::kInvalidArgument, successor_name));
+  EXPECT_EQ(*find_latest(make_identity(original_, 111)), original_name);
+}
+
+TEST_F(BackupSelectionTest, RestoredClusterMayShareItsLocationWithItsRehearsal) {
+  const ClusterRecord restored{.id = {1}, .recoveries = {{8}}, .last_restore = {8}};
+  make_backup_at(100, original_);
+  const std::string name = make_restored_backup_at(120, restored, 110);
+  make_restored_backup_at(140, {.id = {1}, .recoveries = {{8}, {9}}, .last_restore = {9}}, 130);
+  EXPECT_EQ(*find_latest(make_identity(restored, 135)), name);
+  // Either of two restores of the original may be the rehearsal.
+  make_restored_backup_at(145, rehearsal_, 130);
+  EXPECT_THAT(find_latest(make_identity(restored, 150)), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
+  EXPECT_EQ(*find_latest(make_identity(restored, 150), BackupUse::kMaintenance), name);
+}
+
+TEST_F(BackupSelectionTest, UnfinishedRestoreOfLatestKeepsItsLineage) {
+  const std::string name = make_backup_at(100, original_);
+  make_restored_backup_at(130, rehearsal_, 110);
+  const ArchiveIdentity archive{.cluster = {1}, .restored_lineage = Lineage{{1}}};
+  EXPECT_EQ(*find_latest(archive), name);
+  ASSERT_TRUE(try_deletion({.names = {name}}));
+  EXPECT_THAT(find_latest(archive), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
 }
 
 TEST_F(BackupSelectionTest, LineageWithoutABackupFallsBackOnlyToItsAncestor) {

@@ -553,6 +553,22 @@ TEST_F(BackupRestoreTest, InterruptedRestoreIsNoArchiveAndAnyBackupFinishesIt) {
   }
 }
 
+TEST_F(BackupRestoreTest, OnlyAnUnfinishedRestoreOfLatestNamesItsLineage) {
+  Backup backup = newer_;
+  backup.manifest.last_restore = RecoveryId{0xfedc'ba98'7654'3210};
+  location_.before_request = [](std::string_view, const std::string&) -> Result<void> {
+    return Error{ErrorCode::kUnavailable, "interrupted"};
+  };
+  for (const bool is_latest : {true, false, true}) {
+    ASSERT_FALSE(try_restore(backup, {.is_latest = is_latest}));
+    EXPECT_EQ(find_restored_lineage(destination_, runtime_),
+              is_latest ? std::optional(Lineage{{1}, *backup.manifest.last_restore}) : std::nullopt);
+  }
+  location_.before_request = {};
+  ASSERT_TRUE(try_restore(backup, {.is_latest = true})->is_finished);
+  EXPECT_EQ(find_restored_lineage(destination_, runtime_), std::nullopt);
+}
+
 TEST_F(BackupRestoreTest, RepetitionSucceedsOnlyUntilTheArchiveChanges) {
   ASSERT_TRUE(try_restore(older_));
   EXPECT_EQ(try_restore(older_)->copied_object_count, 0);
