@@ -5,11 +5,20 @@
 namespace storylog::client {
 namespace {
 
-// Longer than a failover takes, so that a relay is used only for a leader that its followers can reach.
-constexpr Duration kProbeTimeout = 400ms;
+// Longer than a failover takes, so that the other keepers are not probed during one.
+constexpr Duration kProbeTimeout = 300ms;
+// A leader that resumes after a stall answers the probes of all paths, and those of relays first.
+constexpr Duration kPathChangeDelay = 100ms;
 constexpr Duration kMaxRecordedLatency = 500ms;
 // Spares short-lived writers the standby connections. As much again is random, to spread the handshakes.
 constexpr Duration kMinStandbyDelay = 1s;
+
+Destination make_destination(const PartitionRoute& route, const NodeEndpoint& keeper) {
+  const NodeEndpoint& leader = route.keepers.front();
+  return {leader.address, keeper != leader ? keeper.address : Address()};
+}
+
+bool is_answered(const Result<PartitionRoute>& reply) { return reply || !is_retryable(reply.error().code); }
 
 }  // namespace
 
@@ -27,8 +36,7 @@ bool AppendTarget::refresh_target() {
     schedule_standby_connections();
   }
   keeper_ = health_.select_node(route->keepers, session_.get_runtime().get_monotonic_time());
-  const NodeEndpoint& leader = route->keepers.front();
-  destination_ = {leader.address, keeper_ != leader ? keeper_.address : Address()};
+  destination_ = make_destination(*route, keeper_);
   should_reselect_ = false;
   stall_scope_.cancel_callbacks();
   return true;
@@ -46,10 +54,10 @@ void AppendTarget::report_reply(Duration latency) {
   record_latency(latency);
   stall_scope_.cancel_callbacks();
   if (standby_time_ && session_.get_runtime().get_monotonic_time() >= *standby_time_) open_standby_connections();
-  if (!is_relaying()) return;
+  if (!is_relaying() || !admit_probe()) return;
   const NodeEndpoint& leader = session_.find_route(partition_)->keepers.front();
-  probe_keeper(leader.address, [this, leader_name = leader.name](bool is_reachable) {
-    if (!is_reachable) {
+  probe_leader({leader.address}, [this, leader_name = leader.name](const Result<PartitionRoute>& reply) {
+    if (!is_answered(reply)) {
       health_.mark_failed(leader_name, session_.get_runtime().get_monotonic_time());
       return watch_route();
     }
@@ -67,12 +75,31 @@ void AppendTarget::report_connection_failure() {
 void AppendTarget::report_stall(Duration silence) {
   if (silence < get_max_expected_latency()) return;
   watch_route();
-  probe_keeper(keeper_.address, stall_scope_.bind([this](bool is_reachable) {
-    if (is_reachable) return;
-    record_latency(kProbeTimeout + get_max_expected_latency());
-    report_connection_failure();
-    on_obsolete_();
+  if (!admit_probe()) return;
+  probe_leader(destination_, stall_scope_.bind([this](const Result<PartitionRoute>& reply) {
+    if (!is_answered(reply)) probe_all_paths();
   }));
+}
+
+// If no path answers, the leader is stalled or dead. A resend would only add to its backlog, or wait at a paused relay.
+void AppendTarget::probe_all_paths() {
+  const PartitionRoute& route = *session_.find_route(partition_);
+  for (const NodeEndpoint& keeper : route.keepers) {
+    const auto on_reply = [this, name = keeper.name](const Result<PartitionRoute>& reply) {
+      if (!reply) return;
+      if (name == keeper_.name) return stall_scope_.cancel_callbacks();
+      session_.schedule_task(kPathChangeDelay, stall_scope_.bind([this, name] { change_path(name); }));
+    };
+    probe_leader(make_destination(route, keeper), stall_scope_.bind(on_reply));
+  }
+}
+
+void AppendTarget::change_path(const std::string& keeper_name) {
+  stall_scope_.cancel_callbacks();
+  report_connection_failure();
+  health_.clear_suspicion(keeper_name);
+  health_.prefer_node(keeper_name);
+  on_obsolete_();
 }
 
 void AppendTarget::record_latency(Duration latency) {
@@ -96,16 +123,21 @@ void AppendTarget::open_standby_connections() {
   }
 }
 
-void AppendTarget::probe_keeper(const Address& address, std::function<void(bool)> callback) {
+Duration AppendTarget::get_probe_timeout() const { return kProbeTimeout + get_max_expected_latency(); }
+
+bool AppendTarget::admit_probe() {
   const MonotonicTime now = session_.get_runtime().get_monotonic_time();
-  if (now < next_probe_time_) return;
-  const Duration timeout = kProbeTimeout + get_max_expected_latency();
-  next_probe_time_ = now + timeout;
+  if (now < next_probe_time_) return false;
+  next_probe_time_ = now + get_probe_timeout() + kPathChangeDelay;
+  return true;
+}
+
+void AppendTarget::probe_leader(const Destination& path, Callback<PartitionRoute> callback) {
   session_.get_rpc_client().call(
-      address, GetRouteRequest{partition_, epoch_}, timeout,
-      scope_.bind([this, callback = std::move(callback)](const Result<PartitionRoute>& route) {
-        if (route) session_.update_route(*route);
-        callback(route || !is_retryable(route.error().code));
+      path, GetRouteRequest{partition_, epoch_}, get_probe_timeout(),
+      scope_.bind([this, callback = std::move(callback)](const Result<PartitionRoute>& reply) {
+        if (reply) session_.update_route(*reply);
+        callback(reply);
       }));
 }
 

@@ -24,7 +24,7 @@ class AppendTarget {
   void watch_route();
   void report_reply(Duration latency);
   void report_connection_failure();
-  // Distinguishes a replaced or unreachable target, which becomes obsolete, from a slow one, which does not.
+  // The target becomes obsolete if the leader is replaced or answers only on another path, and not if it is just slow.
   // It ignores a `silence` that recent latencies explain, or the checks of many writers would sustain an overload.
   void report_stall(Duration silence);
 
@@ -34,7 +34,12 @@ class AppendTarget {
   Duration get_max_expected_latency() const;
   void schedule_standby_connections();
   void open_standby_connections();
-  void probe_keeper(const Address& address, std::function<void(bool is_reachable)> callback);
+  Duration get_probe_timeout() const;
+  bool admit_probe();
+  void probe_leader(const Destination& path, Callback<PartitionRoute> callback);
+  // Changes to the first path on which the leader answers, unless it also answers on the current one.
+  void probe_all_paths();
+  void change_path(const std::string& keeper_name);
 
   Session& session_;
   PartitionId partition_;

@@ -593,6 +593,43 @@ TEST_F(StoryWriterTest, UsesARelayOnlyWhileTheLeaderIsUnreachable) {
   expect_stored_once_in_run_order();
 }
 
+TEST_F(StoryWriterTest, WaitsForAStalledLeaderThatNoRelayReaches) {
+  commit_delay = 150ms;
+  for (int index = 0; index < 8; ++index) open_story();
+  requests.clear();
+  for (SimulatedProcess* keeper : keepers) keeper->pause();
+  append_numbered_events(1);
+  simulator.run_for(1500ms);
+  keepers[0]->resume();
+  EXPECT_LT(wait_for_results(), 200ms);
+  keepers[1]->resume();
+  keepers[2]->resume();
+  simulator.run_for(1s);
+  EXPECT_EQ(requests.size(), 1);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(StoryWriterTest, KeepsTheDirectPathAfterAStallOfTheLeader) {
+  open_story();
+  commit_delay = 150ms;
+  requests.clear();
+  keepers[0]->pause();
+  append_numbered_events(1);
+  simulator.run_for(600ms);
+  keepers[0]->resume();
+  EXPECT_LT(wait_for_results(), 200ms);
+  EXPECT_EQ(requests.size(), 1);
+}
+
+TEST_F(StoryWriterTest, SkipsAPausedRelay) {
+  open_story();
+  simulator.get_network().cut_link("client", "keeper-0");
+  keepers[1]->pause();
+  append_in_separate_requests(5);
+  EXPECT_LT(wait_for_results(), 500ms);
+  expect_stored_once_in_run_order();
+}
+
 TEST_F(StoryWriterTest, ReportsOverloadedOnlyIfEveryAttemptWasRejected) {
   reject_request = reject_as_overloaded;
   EXPECT_EQ(append_and_wait({"rejected"}, 1s).error().code, ErrorCode::kOverloaded);
