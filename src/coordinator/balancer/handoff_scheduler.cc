@@ -76,7 +76,8 @@ bool HandoffScheduler::move_shards(OverloadPlanner& planner, std::string_view ke
   for (; move_count < kMaxMovesPerRound; ++move_count) {
     const double excess = planner.compute_excess(keeper);
     const bool is_limited = is_load_steady && excess < kUrgentExcess;
-    if (excess <= 0 || (is_limited && recent_move_count_ + 1 > kMaxBurstMoveCount) || !planner.move_shard(keeper))
+    if (excess <= 0 || (is_limited && recent_move_count_ + 1 > kMaxBurstMoveCount) ||
+        !planner.move_shard(keeper, is_load_steady))
       break;
     if (is_limited) ++recent_move_count_;
   }

@@ -38,6 +38,8 @@ constexpr double kSplitStoryForecastSeconds = 1.5;
 // Every append of a story waits for its id owner, whose keeper therefore keeps this share of the story's cost free.
 constexpr double kIdOwnerReserveShare = 0.07;
 constexpr double kMaxIdOwnerReserve = 0.3;
+// From this reserve, the story is so large that even the smallest neighbors of its id owner make room for it.
+constexpr double kMinLargeIdOwnerReserve = kMaxIdOwnerReserve / 2;
 constexpr size_t kMaxShardCountOfSharedIdOwner = 4;
 
 // A story's first split is sized for the end of a linear ramp from zero, so that the ramp needs no second one.
@@ -97,7 +99,9 @@ OverloadPlanner::OverloadPlanner(const ClusterView& view, LoadModel& model, Stor
     if (id_owner == shards.end()) continue;
     double sibling_cost = 0;
     for (const ShardLoad* shard : shards) sibling_cost += shard == *id_owner ? 0 : model.estimate_cost(*shard);
-    model.add_cost((*id_owner)->shard.partition, std::min(kIdOwnerReserveShare * sibling_cost, kMaxIdOwnerReserve));
+    const double reserve = std::min(kIdOwnerReserveShare * sibling_cost, kMaxIdOwnerReserve);
+    model.add_cost((*id_owner)->shard.partition, reserve);
+    if (reserve >= kMinLargeIdOwnerReserve) large_id_owners_.insert(*id_owner);
   }
   for (auto& [keeper, shards] : keeper_shards_) {
     std::ranges::stable_sort(shards, std::greater(),
@@ -165,7 +169,8 @@ std::vector<ShardDescriptor> OverloadPlanner::list_planned_shards(const StoryRec
 
 const StoryRecord* OverloadPlanner::find_changeable_story(const ShardLoad& source, double min_cost) const {
   if (source.offered_events_per_second == 0 || model_.estimate_cost(source) < min_cost ||
-      compute_work_rate(source.load) < kMinShardWorkRate || unreported_stories_.contains(source.story)) {
+      compute_work_rate(source.load) < kMinShardWorkRate * min_cost / kMinShardCost ||
+      unreported_stories_.contains(source.story)) {
     return nullptr;
   }
   const StoryRecord* record = find_story_(source.story);
@@ -274,7 +279,7 @@ std::optional<PartitionId> OverloadPlanner::find_move_destination(const StoryRec
   return destination && model_.get_leader_utilization(*destination) <= max_utilization ? destination : std::nullopt;
 }
 
-bool OverloadPlanner::move_shard(std::string_view keeper) {
+bool OverloadPlanner::move_shard(std::string_view keeper, bool is_load_steady) {
   const bool is_slow = view_.find_node(keeper)->is_slow();
   const bool is_urgent = compute_excess(keeper) >= kUrgentExcess;
   const double limit = compute_utilization_limit();
@@ -287,7 +292,11 @@ bool OverloadPlanner::move_shard(std::string_view keeper) {
   const ShardLoad& largest = *keeper_shards_.at(keeper).front();
   const double largest_cost = model_.estimate_cost(largest, 0s);
   const bool is_dominated = largest_cost > kMinDominantShardCost && get_utilization(keeper) > kSaturatedUtilization;
-  const double min_moved_cost = is_dominated ? kMinNeighborShardCost : kMinShardCost;
+  const auto is_large_id_owner = [this](const ShardLoad* shard) { return large_id_owners_.contains(shard); };
+  // So many small handoffs would delay the splits of a rising load, and exhaust the rate of moves that are not urgent.
+  const bool relieves_id_owner =
+      is_load_steady && is_urgent && std::ranges::any_of(keeper_shards_.at(keeper), is_large_id_owner);
+  const double min_moved_cost = is_dominated || relieves_id_owner ? kMinNeighborShardCost : kMinShardCost;
   // Chooses the smallest shard that removes the excess, or else the largest that fits.
   std::optional<std::pair<const ShardLoad*, PartitionId>> move;
   for (const ShardLoad* shard : keeper_shards_.at(keeper)) {

@@ -55,7 +55,7 @@ class OverloadPlanner {
   // exceed their capacity. A whole story is only kept from moving until split_large_shards splits it.
   void split_growing_story(StoryId story, double relative_growth);
   // Moves one shard, or else half of one, to a keeper with room for it. Returns whether that is possible.
-  bool move_shard(std::string_view keeper);
+  bool move_shard(std::string_view keeper, bool is_load_steady);
 
   const std::map<StoryId, StoryHandoffs>& get_plans() const { return plans_; }
 
@@ -83,6 +83,7 @@ class OverloadPlanner {
   const CoordinatorOptions& options_;
   std::map<std::string_view, ShardList> keeper_shards_;  // By descending cost.
   std::map<StoryId, ShardList> story_shards_;
+  std::set<const ShardLoad*> large_id_owners_;
   std::set<StoryId> unreported_stories_;
   std::set<StoryId> soon_split_stories_;  // A move of one of their shards would delay the split.
   std::map<StoryId, StoryHandoffs> plans_;

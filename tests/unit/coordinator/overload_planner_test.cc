@@ -37,15 +37,15 @@ class OverloadPlannerTest : public testing::Test, public ClusterViewBuilder {
     for (; duration > 0s; duration -= 250ms) update_load_averages(get_view(), 250ms);
   }
 
-  // Returns the first handoffs that are planned within 10 s.
-  std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = 256) {
+  // Returns the first handoffs that are planned within `duration`.
+  std::vector<HandoffIntent> plan_handoffs(double utilization, size_t max_shard_count = 256, Duration duration = 10s) {
     get_keeper(0).load.loop_utilization = get_keeper(0).load.own_utilization = utilization;
     repeat_reports(10s);
     const CoordinatorOptions options{.max_shard_count = max_shard_count};
     const StoryFinder find_story = [this](StoryId story) { return &stories_.at(story); };
     HandoffScheduler scheduler;
     std::vector<HandoffIntent> handoffs;
-    for (MonotonicTime now; handoffs.empty() && now < MonotonicTime(10s); now += 250ms) {
+    for (MonotonicTime now; handoffs.empty() && now < MonotonicTime(duration); now += 250ms) {
       if (before_round_) before_round_(now);
       LoadModel model(get_view(), 1);
       OverloadPlanner planner(get_view(), model, find_story, options);
@@ -277,6 +277,34 @@ TEST_F(OverloadPlannerTest, MovesNoTinyShardOffASaturatedKeeperWithSeveralLargeO
   for (int index = 0; index < 2; ++index) add_story(110'000, 110'000).is_shard_count_pinned = true;
   for (int index = 0; index < 8; ++index) add_story(3000, 3000);
   EXPECT_THAT(plan_handoffs(1), IsEmpty());
+}
+
+TEST_F(OverloadPlannerTest, MovesTinyShardsOffTheKeeperOfALargeStorysIdOwner) {
+  constexpr int kShardCount = 14;
+  for (int index = 1; index < 100; ++index) {
+    get_led_partition(index).load.events_per_second = 40'000;
+    get_keeper(index).load.loop_utilization = get_keeper(index).load.own_utilization = 0.6;
+  }
+  StoryRecord& record = add_story(500, 500);
+  for (int index = 0; index < 30; ++index) add_story(1500, 1500);
+  EXPECT_THAT(plan_handoffs(0.95, 256, 15s), IsEmpty());
+
+  std::vector<PartitionId> partitions(kShardCount);
+  for (int index = 0; index < kShardCount; ++index) partitions[index] = get_led_partition(index).partition;
+  record.shards = divide_shard({}, partitions);
+  for (ShardDescriptor& shard : record.shards) shard.routes_by_writer = true;
+  record.target_shard_count = kShardCount;
+  get_led_partition().busiest_shards.front().shard = record.shards.front();
+  for (int index = 1; index < kShardCount; ++index) {
+    get_led_partition(index).busiest_shards.push_back({.story = record.story.id,
+                                                       .shard = record.shards[index],
+                                                       .load = {.events_per_second = 20'000},
+                                                       .offered_events_per_second = 20'000});
+  }
+  EXPECT_THAT(plan_handoffs(0.95), IsEmpty());  // The load counts as rising for the first 10 s.
+  const std::vector<HandoffIntent> handoffs = plan_handoffs(0.95, 256, 15s);
+  EXPECT_THAT(handoffs, testing::Not(IsEmpty()));
+  for (const HandoffIntent& handoff : handoffs) EXPECT_EQ(handoff.sources.front().hash_range, HashRange());
 }
 
 TEST_F(OverloadPlannerTest, AssumesTheEarlierLoadOfAPartitionDuringAChangeOfEpoch) {
