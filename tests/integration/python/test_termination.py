@@ -2,6 +2,7 @@
 
 import importlib.util
 import os
+import re
 import select
 import signal
 import subprocess
@@ -14,6 +15,12 @@ import pytest
 import storylog
 
 START_METHODS = ["fork", "forkserver", "spawn"]
+# The client prints it if a flush gets no acknowledgement for 750 ms, which depends on the machine's load.
+WAIT_NOTICE = re.compile(
+    r'^storylog: waiting up to \d+ s for the cluster to acknowledge \d+ events of story "[^"\n]+"; with a spool '
+    r"\(STORYLOG_SPOOL_DIRECTORY\), a writer does not wait for an outage to end\n",
+    re.MULTILINE,
+)
 PREAMBLE = """
 import atexit, multiprocessing, os, signal, sys, threading, time
 
@@ -52,12 +59,13 @@ def start_script(tmp_path, shared_cluster, story):
 
 @pytest.fixture
 def count_stored_events(start_script, story):
-    """A function that runs a script, which must print nothing, and returns the number of events in the story."""
+    """A function that runs a script, which may print only WAIT_NOTICE, and returns the story's event count."""
 
     def run_script(source, expected_status=0):
         story.append("", kind="setup")
         process = start_script(source)
-        assert (*process.communicate(timeout=60), process.returncode) == ("", "", expected_status)
+        output, error_output = process.communicate(timeout=60)
+        assert (output, WAIT_NOTICE.sub("", error_output), process.returncode) == ("", "", expected_status)
         return len(story.replay().events) - 1
 
     return run_script
@@ -477,7 +485,8 @@ def test_interrupt_bounds_the_flush_of_a_runnable_task(interrupt_runnable_task):
 
 def test_cancellation_by_a_signal_handler_reports_its_wait(interrupt_runnable_task, signal_keepers, cluster):
     process = interrupt_runnable_task("asyncio.get_running_loop().add_signal_handler(signal.SIGINT, task.cancel)")
-    assert "for the cluster to acknowledge 1 events" in process.stderr.readline()
+    notice = process.stderr.readline()
+    assert WAIT_NOTICE.fullmatch(notice) and "acknowledge 1 events" in notice
     signal_keepers(signal.SIGCONT)
     assert process.wait(60) == 0
     with storylog.connect(cluster.endpoint) as client:
