@@ -208,6 +208,51 @@ def test_a_live_pipe_continues_after_a_timeout(cluster, has_operation_ids):
         wait_until(lambda: "timestamp" in append_line())
 
 
+@pytest.mark.parametrize("has_spool", [False, True])
+def test_a_pipe_stores_its_failed_lines_before_the_later_ones(cluster, tmp_path, has_spool):
+    options = ["--spool-directory", tmp_path / "spool", "--max-spool-bytes=1"] * has_spool
+    operation_ids = []
+    with stream_command(cluster, "append", "lab/run", "--file=-", "--timeout=5s", *options) as process:
+
+        def append_line():
+            operation_ids.append(f"step-{len(operation_ids)}")
+            process.stdin.write(json.dumps({"payload": 0, "operation_id": operation_ids[-1]}).encode() + b"\n")
+            process.stdin.flush()
+            return json.loads(process.stdout.readline())
+
+        wait_until(lambda: "timestamp" in append_line())
+        cluster.stop_nodes()
+        if has_spool:
+            assert append_line()["spooled"]
+        errors = [append_line().get("error") for _ in range(2)]
+        cluster.run_local_command("start")
+        wait_until(lambda: "timestamp" in append_line())
+        process.stdin.close()
+        assert (process.stdout.read(), process.wait()) == (b"", 5)
+    assert [event["operation_id"] for event in cluster.replay_events("lab/run", "--wait=1m")] == operation_ids
+    assert errors == ["OUTCOME_UNKNOWN"] * 2
+
+
+def test_a_pipe_stores_no_later_line_once_it_has_dropped_its_failed_ones(cluster):
+    def write_lines(process, indexes, payload):
+        for index in indexes:
+            process.stdin.write(json.dumps({"payload": payload, "operation_id": f"step-{index}"}).encode() + b"\n")
+        process.stdin.flush()
+
+    arguments = ["append", "lab/run", "--file=-", "--timeout=5s"]
+    with stream_command(cluster, *arguments, timeout_seconds=400) as process, ThreadPoolExecutor() as pool:
+        write_lines(process, [0], "")
+        assert "error" not in json.loads(process.stdout.readline())
+        cluster.stop_nodes()
+        writing = pool.submit(write_lines, process, range(1, 281), "x" * 1_000_000)
+        assert all("error" in json.loads(process.stdout.readline()) for _ in range(280))
+        writing.result()
+        cluster.run_local_command("start")
+        write_lines(process, [281], "")
+        assert "of earlier lines have failed" in json.loads(process.stdout.readline()).get("message", "")
+    assert len(cluster.replay_events("lab/run", "--wait=1m")) == 1
+
+
 def test_the_lines_after_one_that_a_full_spool_has_refused_fail_too(cluster, tmp_path):
     path = write_numbered_lines(tmp_path / "events.jsonl", 3)
     arguments = ["--file", path, "--timeout=1s", "--spool-directory", tmp_path / "spool", "--max-spool-bytes=1"]

@@ -4,24 +4,23 @@
 #include <poll.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <cerrno>
 #include <future>
 #include <system_error>
 
 #include "cli/commands/append_results.h"
+#include "cli/commands/line_appender.h"
 #include "cli/deferred_interrupt.h"
 #include "core/format.h"
 #include "json/event_decoder.h"
 #include "json/event_splitter.h"
 #include "json/text_transcoder.h"
 #include "runtime/linux/file_descriptor.h"
-#include "runtime/retried_call.h"
 
 namespace storylog::cli {
 namespace {
 
-using TimePoint = std::chrono::steady_clock::time_point;
+using TimePoint = LineAppender::TimePoint;
 
 constexpr size_t kReadBufferBytes = 256 * kKiB;
 constexpr int kInterruptCheckIntervalMs = 50;
@@ -67,40 +66,19 @@ Result<void> submit_lines(const FileAppend& request, const Writer& writer, Appen
   const FileDescriptor file(path == "-" ? ::dup(STDIN_FILENO) : ::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return make_read_error(path);
   EventDecoder decoder(request.story_path, request.raw_paths);
-  const bool can_resume = is_stream(file);
-  bool has_operation_id = false;
+  LineAppender appender(request, writer, results, is_stream(file));
   TimePoint idle_time;
-  // Of the first line that has timed out or found the spool full, since the start or the last resumption.
-  const auto failure_time = std::make_shared<std::atomic<TimePoint>>(TimePoint::max());
   const auto submit_line = [&](uint64_t line_number, const Result<std::string_view>& line) {
-    AppendCallback store_result = results.reserve_result(line_number);
     Result<NewEvent> event = line ? decoder.decode_event(*line) : line.error();
-    if (!event) return store_result(AppendError{event.error()});
+    if (!event) return results.reserve_result(line_number)(AppendError{event.error()});
     if (event->kind.empty()) event->kind = request.default_kind;
     if (event->run_id.empty()) event->run_id = request.default_run_id;
-    has_operation_id |= event->operation_id.has_value();
-    // The lines after such a failure fail too, so that repeating the input keeps the order. A live stream cannot be
-    // repeated, and would only lose its later lines. Unlike a piped file, it pauses or lasts.
-    if (const TimePoint time = *failure_time;
-        can_resume && time != TimePoint::max() &&
-        (!has_operation_id || idle_time > time || std::chrono::steady_clock::now() - time > request.timeout)) {
-      *failure_time = TimePoint::max();
-      if (!request.has_spool) std::ignore = writer.take_failures();
-    }
-    if (request.has_spool && request.is_ordered && failure_time->load() != TimePoint::max()) {
-      return store_result(
-          AppendError{{ErrorCode::kOverloaded, "the event was not spooled, because the spool refused an earlier one"},
-                      std::string(event->operation_id.value_or(""))});
-    }
-    writer.append(*event, [failure_time, &request, store_result = std::move(store_result)](AppendResult result) {
-      const bool is_spooled = !result && request.has_spool && result.error().code == ErrorCode::kOutcomeUnknown;
-      if (TimePoint none = TimePoint::max(); !result && !is_spooled && is_retryable(result.error().code))
-        failure_time->compare_exchange_strong(none, std::chrono::steady_clock::now());
-      store_result(std::move(result));
-    });
+    appender.append_line(line_number, *event, idle_time);
   };
   EventSplitter splitter(kMaxEventJsonBytes, submit_line, request.raw_paths.has_value());
-  return read_lines(file, path, splitter, idle_time);
+  Result<void> read = read_lines(file, path, splitter, idle_time);
+  appender.finish_input();
+  return read;
 }
 
 }  // namespace

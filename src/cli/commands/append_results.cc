@@ -50,6 +50,11 @@ AppendCallback AppendResultQueue::reserve_result(uint64_t line_number) {
   };
 }
 
+void AppendResultQueue::mark_last_line_unspooled() {
+  const std::lock_guard guard(mutex_);
+  entries_.back().may_be_spooled = false;
+}
+
 void AppendResultQueue::finish_input() {
   const std::lock_guard guard(mutex_);
   is_input_finished_ = true;
@@ -60,7 +65,8 @@ ExitStatus AppendResultQueue::write_results(bool has_spool, Output& output) {
   ExitStatus status = ExitStatus::kSuccess;
   for (std::vector<Entry> entries = take_ready_entries(); !entries.empty(); entries = take_ready_entries()) {
     for (const Entry& entry : entries) {
-      status = std::max(status, write_append_result(*entry.result, entry.line_number, has_spool, output));
+      status = std::max(
+          status, write_append_result(*entry.result, entry.line_number, has_spool && entry.may_be_spooled, output));
     }
     output.flush();
   }

@@ -21,6 +21,8 @@ class AppendResultQueue {
  public:
   // Returns the function that stores the result of the next line. Blocks while the queue is full.
   AppendCallback reserve_result(uint64_t line_number);
+  // Makes kOutcomeUnknown an error for the last reserved line even with a spool. Must precede that line's result.
+  void mark_last_line_unspooled();
   void finish_input();
 
   // Writes the results as they become available, until the input is finished and all are written.
@@ -31,6 +33,7 @@ class AppendResultQueue {
   struct Entry {
     uint64_t line_number = 0;
     std::optional<AppendResult> result;
+    bool may_be_spooled = true;
   };
 
   // Blocks until there are any. Returns none at the end.
