@@ -97,3 +97,26 @@ def test_revocation_reaches_a_node_without_etcd_after_the_coordinators_have_rest
             for name in coordinators:
                 local_cluster.restart_node(name)
             wait_until(lambda: list_error_codes(cluster, token["token"]) == {UNAUTHENTICATED})
+
+
+@pytest.mark.xfail(reason="journal/bugs/security-limits.md", raises=AssertionError, strict=False)  # Depends on timing.
+def test_node_without_etcd_and_coordinators_refuses_a_revoked_token(network, tmp_path):
+    with run_cluster(tmp_path, is_secure=True) as local_cluster:
+        cluster = SecureCluster(local_cluster)
+        local_cluster.run_local_command("restart", "keeper-0", group=FIRST_GROUP_ID)
+        token = cluster.create_token("--cluster-read")
+        assert list_error_codes(cluster, token["token"]) == {None}
+        etcd_port = get_port(local_cluster, "etcd-0")
+        matches = [
+            f"tcp dport {etcd_port} meta skgid {FIRST_GROUP_ID}",
+            f"tcp dport {get_port(local_cluster, 'keeper-0')}",
+        ]
+        with network.keep_packets_dropped(matches):
+            drop_received_packets(local_cluster.get_node("keeper-0")["pid"], etcd_port)
+            wait_until(lambda: is_successful(cluster, "token", "revoke", token["id"]))
+            for node in local_cluster.list_nodes("coordinator"):
+                local_cluster.kill_node(node["name"])
+            subprocess.run(["nft", "insert rule inet faults output", matches[1], "accept"], check=True)
+            wait_until(
+                lambda: cluster.call_method(token["token"], "keeper-0", GET_TIME_METHOD)[0] == UNAUTHENTICATED, 5
+            )
