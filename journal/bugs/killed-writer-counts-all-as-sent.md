@@ -20,6 +20,7 @@ in the first run stores it twice in the second. Telling them apart takes a recor
 the four requests that were in flight: 4 of 300 events of a job that survives, and 14 of 200 of a killed one, down from 200. Its packet filter is on the job's own host, so the kernel may know that they were not sent,
 but it keeps trying after a kill, and it knows nothing about a cut further away.
 
-## Remaining risks
+A second developer checked that argument, and looked for a bounded record. The highest stored counter of each writer would cover only generated ids, and a filter of expired ids takes about 2 bytes for each event, or 1.5 TB a month at the lab's rate.
+Either one only moves the outage's limit to its own lifetime, and keeps something of events that the user asked to expire. Neither was built. Expected failure: `test_a_spool_stores_an_event_that_was_sent_into_an_outage`.
 
-A cached limit is trusted wrongly if an older header is written over the same inode on the same boot, or if a sender of 0.5.0 has sent events without getting any reply. An event is then stored again if it has also expired since.
+[outdated-spool-header](outdated-spool-header.md) has the remaining risks of the cached limit.

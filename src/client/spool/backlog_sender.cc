@@ -59,7 +59,8 @@ void BacklogSender::acquire_log() {
           make_error(ErrorCode::kDataLoss, "{}; the events that are found are sent, and it is then kept as *.damaged",
                      intact.error().message));
     }
-    return is_forced_ || !log.get_story_id() || log.get_unsent_bytes() == 0 ? send_log() : resolve_story();
+    if (is_forced_ || log.get_unsent_bytes() == 0) return send_log();
+    return log.get_story_id() ? resolve_story() : check_endpoint();
   }
   step_timer_->start(kRetryDelay, [this] { acquire_log(); });
   if (*acquisition == SpoolLog::Acquisition::kAdvancing) return observer_.handle_progress();
@@ -94,6 +95,25 @@ void BacklogSender::yield_log() {
   if (std::exchange(sender_, nullptr)) logs_.front()->limit_attempts();
   logs_.front()->release_locks();
   step_timer_->start(kYieldDuration, [this] { acquire_log(); });
+}
+
+// A writer that never reached its cluster knows only that cluster's addresses. Those of release 0.5.0 recorded none.
+void BacklogSender::check_endpoint() {
+  const SpoolLog& log = *logs_.front();
+  const SpoolOrigin origin = log.get_origin();
+  if (origin.coordinators.empty() || origin.shares_address(session_.get_configured_coordinators())) return send_log();
+  if (const auto match = endpoint_matches_.find(origin.coordinators); match != endpoint_matches_.end()) {
+    if (match->second) return send_log();
+    return finish_log(make_error(ErrorCode::kNotFound,
+                                 "{} was written for the endpoint {}, which may be another cluster's; use that "
+                                 "endpoint, or send its events to this cluster with 'storylog spool flush --force'",
+                                 log.get_header_path(), fmt::join(origin.coordinators, ",")));
+  }
+  endpoint_matcher_.match_addresses(origin.coordinators, [this, origin](const Result<bool>& is_match) {
+    if (is_match) endpoint_matches_[origin.coordinators] = *is_match;
+    step_timer_->start(is_match ? 0ms : kRetryDelay, [this] { check_endpoint(); });
+    if (!is_match) handle_retry(is_match.error());
+  });
 }
 
 bool BacklogSender::has_cached_layout() const {

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
+#include "client/spool/endpoint_matcher.h"
 #include "client/spool/log_sender.h"
 
 namespace storylog::client {
@@ -12,7 +14,7 @@ namespace storylog::client {
 // another process is sending, because later events must not overtake it.
 class BacklogSender final : SpoolObserver {
  public:
-  // Unless `is_forced`, it skips a log whose story was deleted or belongs to another cluster.
+  // Unless `is_forced`, it skips a log whose story was deleted, or that may belong to another cluster.
   BacklogSender(Session& session, WorkerPool& sync_pool, const std::vector<std::shared_ptr<SpoolLog>>& logs,
                 bool is_forced, SpoolObserver& observer);
   ~BacklogSender() override;
@@ -26,6 +28,7 @@ class BacklogSender final : SpoolObserver {
   void acquire_log();
   void replace_log_with_copy();
   void yield_log();
+  void check_endpoint();
   bool has_cached_layout() const;
   void resolve_story();
   void check_story(const Result<StoryLayout>& layout);
@@ -45,6 +48,8 @@ class BacklogSender final : SpoolObserver {
   SpoolObserver& observer_;
   std::unique_ptr<LogSender> sender_;  // Of the first log.
   const std::unique_ptr<Timer> step_timer_;
+  EndpointMatcher endpoint_matcher_{session_};
+  std::map<std::vector<Address>, bool> endpoint_matches_;  // By the writer's addresses.
   bool has_resolution_failed_ = false;
   CallbackScope scope_;
 };

@@ -155,9 +155,12 @@ Result<SpoolHeader> decode_spool_header(std::string_view bytes) {
   return header;
 }
 
+bool SpoolOrigin::shares_address(const std::vector<std::string>& addresses) const {
+  return std::ranges::find_first_of(coordinators, addresses) != coordinators.end();
+}
+
 bool SpoolOrigin::excludes_sender(const SpoolOrigin& sender) const {
-  return cluster && sender.cluster && cluster != sender.cluster &&
-         std::ranges::find_first_of(coordinators, sender.coordinators) == coordinators.end();
+  return cluster && sender.cluster && cluster != sender.cluster && !shares_address(sender.coordinators);
 }
 
 std::string encode_spool_origin(const SpoolOrigin& origin) {

@@ -45,11 +45,13 @@ std::string encode_spool_header(const SpoolHeader& header);
 // Fails with kDataLoss for damage, and with kIncompatibleVersion for the header of a newer release.
 Result<SpoolHeader> decode_spool_header(std::string_view bytes);
 
-// The cluster in which a sender has resolved a log's story. A restore keeps the story's id, so that does not show it.
+// The cluster for which a log's events are meant. The story's id does not show it, because a restore keeps that id, and
+// a writer that reaches no cluster has none.
 struct SpoolOrigin {
-  ClusterId cluster;                      // Zero if unknown.
-  std::vector<std::string> coordinators;  // The sender's configured addresses.
+  ClusterId cluster;                      // Zero until a sender has resolved the story.
+  std::vector<std::string> coordinators;  // The configured addresses of that sender, or else of the writer.
 
+  bool shares_address(const std::vector<std::string>& addresses) const;
   // A restored cluster at one of the same addresses has replaced the original. Any other may be a rehearsal.
   bool excludes_sender(const SpoolOrigin& sender) const;
   bool operator==(const SpoolOrigin&) const = default;

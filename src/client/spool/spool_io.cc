@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
-#include <sys/sysmacros.h>
 
 #include <filesystem>
 
@@ -77,12 +76,16 @@ Result<void> check_file_owner(int descriptor, const std::string& path) {
 std::optional<uint64_t> find_cache_id(int descriptor) {
   constexpr size_t kMaxValueBytes = 64;
   const Result<std::string> boot_id = read_file_start("/proc/sys/kernel/random/boot_id", kMaxValueBytes);
-  struct stat status {};
-  if (!boot_id || ::fstat(descriptor, &status) != 0) return std::nullopt;
-  std::string identity = fmt::format("{} {} {} ", *boot_id, status.st_dev, status.st_ino);
+  struct statx status {};
+  if (!boot_id || ::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) return std::nullopt;
+  const std::string device = fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
+  // A copy that replaces a removed file often gets the same inode number, but has a later birth time.
+  const statx_timestamp birth_time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
+  std::string identity =
+      fmt::format("{} {} {} {}.{} ", *boot_id, device, status.stx_ino, birth_time.tv_sec, birth_time.tv_nsec);
   // The kernel gives a disk a new sequence number whenever it is attached. A partition has that of its parent.
   for (const char* name : {"diskseq", "../diskseq"}) {
-    const std::string path = fmt::format("/sys/dev/block/{}:{}/{}", major(status.st_dev), minor(status.st_dev), name);
+    const std::string path = fmt::format("/sys/dev/block/{}/{}", device, name);
     if (const Result<std::string> sequence = read_file_start(path, kMaxValueBytes)) identity += *sequence;
   }
   return compute_hash64(identity);

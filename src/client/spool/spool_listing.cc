@@ -82,6 +82,17 @@ void remove_abandoned_header(const std::string& directory, const std::string& na
   if (const auto file = open_ended_file(path); file && *file) ::unlink(path.c_str());
 }
 
+// Makes the cached limit of an ended writer valid for senders after a reboot, on another host, or of a copy. During an
+// outage, no sender acquires any but a story's first log.
+void convert_cached_limit(LockFile& file, const std::string& path) {
+  if (const Result<bool> is_locked = file.try_lock(SpoolLock::kSender); !is_locked || !*is_locked) return;
+  Result<SpoolHeader> header = read_spool_header(file.get_descriptor(), path);
+  if (!header || !is_cached_limit(header->attempt_limit)) return;
+  header->attempt_limit = decode_cached_limit(*header, find_cache_id(file.get_descriptor()));
+  if (header->attempt_limit != kNoAttemptLimit)
+    std::ignore = write_bytes(file.get_descriptor(), encode_spool_header(*header), 0);
+}
+
 class SpoolLister {
  public:
   SpoolLister(std::string directory, std::string_view story_path)
@@ -168,6 +179,7 @@ class SpoolLister {
     if (!check_ended(file)) return;
     const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
     if (!header && header.error().code != ErrorCode::kDataLoss) return listing_.errors.push_back(header.error());
+    if (header && is_cached_limit(header->attempt_limit)) convert_cached_limit(**file, path);
     logs_[name] = {{.name = name, .header = header ? *header : SpoolHeader()}, header.has_value()};
   }
 

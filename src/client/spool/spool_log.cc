@@ -431,7 +431,7 @@ Result<void> SpoolLog::write_header() {
 
 // Without the file, only the story's id selects the log's cluster.
 void SpoolLog::write_origin() {
-  if (!origin_.cluster) return;
+  if (origin_ == SpoolOrigin()) return;
   const std::string path = base_path_ + std::string(kSpoolOriginSuffix);
   ::unlink(path.c_str());
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
@@ -726,7 +726,11 @@ Result<void> SpoolLog::sync_unsent_events(std::unique_lock<std::mutex>& lock) {
     if (!synced && end_offset > sent_offset_) return convert_sync_result(synced);
     segment = find_segment(end_offset);
   }
+  // Without a story id, only this file names the cluster. No event depends on it, so a failure is ignored.
+  const bool needs_origin = has_new_file && !header_.story;
+  const std::string origin_path = base_path_ + std::string(kSpoolOriginSuffix);
   lock.unlock();
+  if (needs_origin) std::ignore = sync_path(origin_path);
   if (const SyncResult synced = has_new_file ? sync_names(directory, synced_marker_path) : SyncResult(); !synced) {
     lock.lock();
     if (synced.error().is_write_failure) failed_sync_ = {end_offset_, synced.error()};

@@ -34,6 +34,7 @@ class ClientLoop : public std::enable_shared_from_this<ClientLoop> {
 
   // Fails in a forked child, where the loop's thread does not exist and any of the client's locks may be held.
   Result<void> check_process() const;
+  const std::vector<Address>& get_configured_coordinators() const { return coordinators_; }
   // Unless it fails, `task` will run on the loop.
   Result<void> post_task(Task task);
   // Refuses further tasks, and ends run_until_closed once no write is pending. Writes that remain after `timeout`

@@ -151,6 +151,7 @@ Result<void> SpoolBuffer::open_directory() {
   for (const Error& error : listing->errors) handle_skipped_data(error);
   last_log_ = log_ =
       std::make_shared<client::SpoolLog>(directory_, story_path_, listing->highest_sequence, options_.claim);
+  log_->save_story_id({}, {.coordinators = client_loop_->get_configured_coordinators()});
   return queue_backlog(*listing);
 }
 

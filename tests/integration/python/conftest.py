@@ -1,4 +1,5 @@
 import signal
+import socket
 import uuid
 
 import pytest
@@ -10,6 +11,19 @@ import storylog
 def client(shared_cluster):
     with storylog.connect(shared_cluster.endpoint) as client:
         yield client
+
+
+@pytest.fixture
+def unreachable_endpoint():
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        yield f"127.0.0.1:{closed_socket.getsockname()[1]}"
+
+
+@pytest.fixture
+def spool_endpoint(shared_cluster, unreachable_endpoint):
+    """An endpoint of the shared cluster whose clients send the spools that were written for `unreachable_endpoint`."""
+    return f"{shared_cluster.endpoint},{unreachable_endpoint}"
 
 
 @pytest.fixture

@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import socket
 
 import pytest
 
@@ -93,18 +92,16 @@ def test_append_command_is_fenced(shared_cluster, story):
 
 
 @pytest.mark.parametrize("has_header", [True, False])
-def test_spool_of_an_ended_writer_keeps_its_fence(client, story, tmp_path, has_header):
-    with socket.socket() as unused_port:
-        unused_port.bind(("127.0.0.1", 0))
-        with storylog.connect(f"127.0.0.1:{unused_port.getsockname()[1]}") as offline_client:
-            for claim_id in ("kept", "taken"):
-                story.claim(claim_id, "agent", lease=1)
-                writer = offline_client.story(story.path).writer(claim=(claim_id, "agent", 1), spool_directory=tmp_path)
-                writer.append(claim_id, kind="probe")
+def test_spool_of_an_ended_writer_keeps_its_fence(unreachable_endpoint, spool_endpoint, story, tmp_path, has_header):
+    with storylog.connect(unreachable_endpoint) as offline_client:
+        for claim_id in ("kept", "taken"):
+            story.claim(claim_id, "agent", lease=1)
+            writer = offline_client.story(story.path).writer(claim=(claim_id, "agent", 1), spool_directory=tmp_path)
+            writer.append(claim_id, kind="probe")
     wait_until(lambda: story.claim("taken", "successor"))
     for header_path in [] if has_header else tmp_path.glob("*.spool"):
         header_path.unlink()
-    with pytest.raises(storylog.StorylogError):
+    with storylog.connect(spool_endpoint) as client, pytest.raises(storylog.StorylogError):
         client.flush_spool(tmp_path)
     assert list_payloads(story) == [b"kept"]
     (refusal_path,) = tmp_path.glob("*.refused.jsonl")

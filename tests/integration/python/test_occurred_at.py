@@ -2,7 +2,6 @@
 
 import asyncio
 import json
-import socket
 import time
 import urllib.request
 
@@ -70,21 +69,20 @@ def test_command_line_and_http(shared_cluster, story):
     assert supplied_times == [SUPPLIED_TEXT] * 3 and default_time > "2020"
 
 
-def test_spool_and_resend_keep_the_time_of_the_call(client, story, tmp_path):
+def test_spool_and_resend_keep_the_time_of_the_call(unreachable_endpoint, spool_endpoint, story, tmp_path):
     start = get_time_floor()
-    with socket.socket() as closed_socket:
-        closed_socket.bind(("127.0.0.1", 0))
-        offline_client = storylog.connect(f"127.0.0.1:{closed_socket.getsockname()[1]}")
-        writer = offline_client.story(story.path).writer(timeout=0.05)
-        writer.append("resent")
-        with pytest.raises(storylog.StorylogError) as caught:
-            writer.flush()
-        offline_client.story(story.path).writer(spool_directory=tmp_path).append("spooled")
-        offline_client.close(timeout=0)
+    offline_client = storylog.connect(unreachable_endpoint)
+    writer = offline_client.story(story.path).writer(timeout=0.05)
+    writer.append("resent")
+    with pytest.raises(storylog.StorylogError) as caught:
+        writer.flush()
+    offline_client.story(story.path).writer(spool_directory=tmp_path).append("spooled")
+    offline_client.close(timeout=0)
     end = time.time_ns()
     with story.writer() as writer:
         writer.resend(caught.value.failed_events)
-    client.flush_spool(tmp_path)
+    with storylog.connect(spool_endpoint) as client:
+        client.flush_spool(tmp_path)
     times = list_times(story)
     assert len(times) == 2 and start <= times[0] <= times[1] <= end
 

@@ -10,7 +10,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import stat
 import struct
 import subprocess
@@ -36,10 +35,9 @@ ARCHIVE_SETTINGS = {
 
 
 @pytest.fixture
-def unreachable_endpoint():
-    with socket.socket() as closed_socket:
-        closed_socket.bind(("127.0.0.1", 0))
-        yield f"127.0.0.1:{closed_socket.getsockname()[1]}"
+def client(spool_endpoint):
+    with storylog.connect(spool_endpoint) as client:
+        yield client
 
 
 @pytest.fixture
@@ -85,9 +83,9 @@ def leave_events(unreachable_endpoint, spool):
 
 
 @pytest.fixture
-def flush_spool(shared_cluster, spool):
-    return lambda *arguments, **options: shared_cluster.run_client_command(
-        "spool", "flush", "--directory", spool, *arguments, **options
+def flush_spool(spool_endpoint, spool):
+    return lambda *arguments, **options: run_storylog(
+        "spool", "flush", "--endpoint", spool_endpoint, "--directory", spool, *arguments, **options
     )
 
 
@@ -124,9 +122,9 @@ def test_a_job_without_an_outage_leaves_no_file(start_job, shared_cluster, spool
 
 
 def test_each_restart_after_sigkill_continues_in_order(
-    start_job, shared_cluster, unreachable_endpoint, story, flush_spool
+    start_job, spool_endpoint, unreachable_endpoint, story, flush_spool
 ):
-    endpoints = [unreachable_endpoint] + [shared_cluster.endpoint] * 4
+    endpoints = [unreachable_endpoint] + [spool_endpoint] * 4
     for job_index, endpoint in enumerate(endpoints):
         body = f"for index in range(30_000): writer.append({job_index * 30_000} + index)\nos.kill(os.getpid(), 9)"
         assert start_job(endpoint, body).wait() == -signal.SIGKILL
@@ -169,11 +167,13 @@ def test_a_forked_child_does_not_keep_the_spool_of_its_killed_parent(
     assert read_values(story) == [0, 1]
 
 
-def test_events_that_have_reached_the_archive_are_not_stored_again(start_cluster, leave_events, spool):
+def test_events_that_have_reached_the_archive_are_not_stored_again(
+    start_cluster, leave_events, spool, unreachable_endpoint
+):
     cluster = start_cluster(settings=ARCHIVE_SETTINGS)
     leave_events({"lab/first": make_events(100), "lab/second": make_events(50)})
     files = {path: path.read_bytes() for path in spool.iterdir()}
-    with storylog.connect(cluster.endpoint) as client:
+    with storylog.connect(f"{cluster.endpoint},{unreachable_endpoint}") as client:
         assert client.flush_spool(spool).stored_count == 150
         end = storylog.format_timestamp(client.story("lab/first").replay().complete_through)
     cluster.wait_for_watermark_above("lab/first", "archived_through", end)
@@ -181,7 +181,7 @@ def test_events_that_have_reached_the_archive_are_not_stored_again(start_cluster
     cluster.run_local_command("start")
     for path, content in files.items():
         path.write_bytes(content)
-    with storylog.connect(cluster.endpoint) as client:
+    with storylog.connect(f"{cluster.endpoint},{unreachable_endpoint}") as client:
         assert client.flush_spool(spool, timeout=60).duplicate_count == 150
         assert read_values(client.story("lab/first")) == list(range(100))
 
@@ -363,6 +363,33 @@ def test_a_spool_does_not_store_an_expired_event_again(
         assert json.loads(refusal_path.read_text())["event"]["operation_id"] == "step-0"
         steps = client.story(story.path).replay(kinds="step", wait=60, timeout=60).events
         assert [event.json() for event in steps] == [1] * has_noticed_outage
+
+
+# It passes if another write of the header precedes that of the attempt.
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="journal/bugs/killed-writer-counts-all-as-sent.md")
+def test_a_spool_stores_an_event_that_was_sent_into_an_outage(cluster, signal_keepers, start_job, story, spool):
+    body = """
+        import pathlib
+        writer.append("opens the connection").result()
+        input("connected\\n")
+        (header_path,) = pathlib.Path(os.environ["STORYLOG_SPOOL_DIRECTORY"]).glob("*.spool")
+        header = header_path.read_bytes()
+        writer.append(0, operation_id="step-0")
+        while header_path.read_bytes() == header:  # Until it records the attempt.
+            os.sched_yield()
+        os._exit(0)
+    """
+    job = start_job(cluster.endpoint, body)
+    assert job.stdout.readline() == "connected\n"
+    signal_keepers(signal.SIGSTOP)
+    job.communicate("\n")
+    signal_keepers(signal.SIGKILL)  # No keeper has read the request.
+    cluster.stop_nodes()
+    cluster.run_local_command("start")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        drop_operation_ids(client, story.path)
+    arguments = ["spool", "flush", "--directory", spool, "--timeout=1m"]
+    assert cluster.run_client_command(*arguments, expected_status=None).records[-1]["refused_count"] == 0
 
 
 def test_the_events_of_a_job_that_is_killed_early_in_an_outage_outlast_the_retention(cluster, start_job, story, spool):
@@ -547,11 +574,34 @@ def test_a_flush_without_a_free_descriptor_reports_no_loss(start_job, unreachabl
     assert job.returncode == 0, error_output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a spool without a story id does not name its cluster")
-def test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_no_other(start_job, cluster, flush_spool):
+@pytest.mark.parametrize("is_running", [False, True])
+def test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_no_other(
+    start_job, cluster, story, spool, flush_spool, is_running
+):
     cluster.stop_nodes()
     start_job(cluster.endpoint, "writer.append(0)\nos._exit(0)").wait()
-    assert flush_spool(expected_status=None).records[-1]["stored_count"] == 0
+    if is_running:
+        cluster.run_local_command("start")
+    error, report = flush_spool("--timeout=1m", expected_status=1).records
+    assert (error["error"], report["stored_count"]) == ("NOT_FOUND", 0) and cluster.endpoint in error["message"]
+    story.writer(spool_directory=spool).append(1).result()
+    assert read_values(story) == [1]
+    flush_spool("--force")
+    assert read_values(story) == [1, 0]
+
+
+@pytest.mark.parametrize("is_sender_aliased", [False, True])
+def test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_its_other_address(
+    start_job, cluster, story, spool, is_sender_aliased
+):
+    endpoints = [cluster.endpoint, cluster.endpoint.replace("127.0.0.1", "localhost")]
+    cluster.stop_nodes()
+    start_job(endpoints[not is_sender_aliased], "writer.append(0)\nos._exit(0)").wait()
+    cluster.run_local_command("start")
+    arguments = ["spool", "flush", "--endpoint", endpoints[is_sender_aliased], "--directory", spool, "--timeout=1m"]
+    # The writer's addresses have 2 s to answer.
+    wait_until(lambda: run_storylog(*arguments, expected_status=None).exit_status == 0)
+    assert len(cluster.replay_events(story.path, "--wait=1m")) == 1
 
 
 def test_the_events_of_a_deleted_story_need_force(start_job, cluster, story, spool, flush_spool):
@@ -703,26 +753,26 @@ def test_an_unusable_directory_is_an_error(story, spool):
         story.writer(spool_directory=spool)
 
 
-def test_asyncio_and_the_logging_handler_use_the_spool(unreachable_endpoint, shared_cluster, story, spool):
+def test_asyncio_and_the_logging_handler_use_the_spool(unreachable_endpoint, spool_endpoint, story, spool):
     async def run_clients():
         client = await storylog.aio.connect(unreachable_endpoint)
         await client.story(story.path).writer(spool_directory=spool).append({"message": "first"})
         handler = storylog.LoggingHandler(client.story(story.path), spool_directory=spool)
         handler.handle(logging.makeLogRecord({"msg": "second"}))
         await client.close(timeout=0)
-        async with storylog.aio.connect(shared_cluster.endpoint) as client:
+        async with storylog.aio.connect(spool_endpoint) as client:
             assert (await client.flush_spool(spool)).stored_count == 2
 
     asyncio.run(run_clients())
     assert [value["message"] for value in read_values(story)] == ["first", "second"]
 
 
-def test_the_append_command_spools_and_then_sends_the_backlog(unreachable_endpoint, shared_cluster, story, spool):
+def test_the_append_command_spools_and_then_sends_the_backlog(unreachable_endpoint, spool_endpoint, story, spool):
     lines = "".join(json.dumps(event) + "\n" for event in make_events(70_000)).encode()
     arguments = ("append", story.path, "--spool-directory", spool)
     records = run_storylog(*arguments, "--file", "-", "--endpoint", unreachable_endpoint, stdin=lines).records
     assert all(record["spooled"] for record in records)
-    records.append(shared_cluster.run_client_command(*arguments, "70000").record)
+    records.append(run_storylog(*arguments, "70000", "--endpoint", spool_endpoint).record)
     assert "timestamp" in records[-1]
     assert [event.operation_id for event in story.replay().events] == [record["operation_id"] for record in records]
     assert not list_remaining_files(spool)
@@ -794,10 +844,10 @@ def test_a_paused_sender_of_leftovers_does_not_stall_an_earlier_writer(leave_eve
     assert is_stored
 
 
-def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, shared_cluster, story, spool):
+def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, spool_endpoint, story, spool):
     leave_events({story.path: make_events(1)})
     (header_path,) = spool.glob("*.spool")
-    client = storylog.connect(shared_cluster.endpoint)
+    client = storylog.connect(spool_endpoint)
     with header_path.open("r+b") as header:
         sender_lock = struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0)
         fcntl.fcntl(header, fcntl.F_OFD_SETLK, sender_lock)
@@ -813,8 +863,10 @@ def test_a_writer_without_unsent_events_reports_removed_leftovers(leave_events, 
 
 
 @pytest.mark.parametrize("outlasts_outage", [True, False])
-def test_writers_of_a_client_and_ended_writers_alternate_in_order(cluster, leave_events, spool, outlasts_outage):
-    with storylog.connect(cluster.endpoint) as client:
+def test_writers_of_a_client_and_ended_writers_alternate_in_order(
+    cluster, leave_events, unreachable_endpoint, spool, outlasts_outage
+):
+    with storylog.connect(f"{cluster.endpoint},{unreachable_endpoint}") as client:
         story = client.story("lab/run")
         first_writer = story.writer(spool_directory=spool)
         first_writer.append(0).result()
@@ -832,7 +884,7 @@ def test_writers_of_a_client_and_ended_writers_alternate_in_order(cluster, leave
         if outlasts_outage:
             timestamps = [future.result().timestamp for future in futures]
             assert timestamps == sorted(timestamps)
-    with storylog.connect(cluster.endpoint) as client:
+    with storylog.connect(f"{cluster.endpoint},{unreachable_endpoint}") as client:
         assert client.flush_spool(spool, timeout=60).stored_count == (0 if outlasts_outage else 7)
         assert read_values(client.story("lab/run")) == list(range(8))
     assert not list_remaining_files(spool)

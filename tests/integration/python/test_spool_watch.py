@@ -6,7 +6,6 @@ import json
 import os
 import shutil
 import signal
-import socket
 import struct
 import subprocess
 import sys
@@ -28,28 +27,23 @@ os.kill(os.getpid(), signal.SIGKILL)
 """
 
 
-def run_killed_job(story, directory, payload):
-    """The job reaches no cluster, so its event stays in the spool."""
-    environment = os.environ | {"PYTHONPATH": str(Path(storylog.__file__).parents[1])}
-    with socket.socket() as unused_port:
-        unused_port.bind(("127.0.0.1", 0))
-        command = [
-            sys.executable,
-            "-c",
-            JOB,
-            f"127.0.0.1:{unused_port.getsockname()[1]}",
-            story.path,
-            directory,
-            payload,
-        ]
+@pytest.fixture
+def run_killed_job(unreachable_endpoint):
+    """A function that runs a job which reaches no cluster, so that its event stays in the spool."""
+
+    def run_job(story, directory, payload):
+        environment = os.environ | {"PYTHONPATH": str(Path(storylog.__file__).parents[1])}
+        command = [sys.executable, "-c", JOB, unreachable_endpoint, story.path, directory, payload]
         assert subprocess.call(command, env=environment) == -signal.SIGKILL
 
+    return run_job
 
-def test_watcher_sends_the_events_of_each_killed_job(shared_cluster, story, tmp_path):
+
+def test_watcher_sends_the_events_of_each_killed_job(run_killed_job, spool_endpoint, story, tmp_path):
     unit = (DEPLOY_DIRECTORY / "systemd/storylog-spool@.service").read_text()
     (arguments,) = [line.split()[1:] for line in unit.splitlines() if line.startswith("ExecStart=")]
     directory = tmp_path / "created-by-the-job"
-    environment = {"STORYLOG_ENDPOINT": shared_cluster.endpoint, "STORYLOG_SPOOL_DIRECTORY": str(directory)}
+    environment = {"STORYLOG_ENDPOINT": spool_endpoint, "STORYLOG_SPOOL_DIRECTORY": str(directory)}
     with subprocess.Popen([PROGRAM, *arguments], env=environment, stdout=subprocess.PIPE) as watcher:
         try:
             for payload in ("first", "second"):
@@ -60,13 +54,13 @@ def test_watcher_sends_the_events_of_each_killed_job(shared_cluster, story, tmp_
     assert [event.payload for event in story.replay().events] == [b"first", b"second"]
 
 
-def test_watcher_does_not_wait_for_another_story(shared_cluster, client, story, tmp_path):
+def test_watcher_does_not_wait_for_another_story(run_killed_job, spool_endpoint, client, story, tmp_path):
     run_killed_job(client.story(f"{story.path}-locked"), tmp_path, "waits")
     (header_path,) = tmp_path.glob("*.spool")
     command = [PROGRAM, "spool", "flush", "--watch", "--directory", tmp_path, "--timeout", "1h"]
     with header_path.open("r+b") as header:
         fcntl.fcntl(header, fcntl.F_OFD_SETLK, struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, 1, 1, 0))
-        with subprocess.Popen(command, env={"STORYLOG_ENDPOINT": shared_cluster.endpoint}) as watcher:
+        with subprocess.Popen(command, env={"STORYLOG_ENDPOINT": spool_endpoint}) as watcher:
             try:
                 for payload in ("first", "second"):
                     run_killed_job(story, tmp_path, payload)
@@ -77,7 +71,7 @@ def test_watcher_does_not_wait_for_another_story(shared_cluster, client, story, 
 
 
 @pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("setpriv"), reason="an epilog runs as root, with setpriv")
-def test_epilog_sends_the_events_and_always_succeeds(shared_cluster, story, tmp_path):
+def test_epilog_sends_the_events_and_always_succeeds(run_killed_job, spool_endpoint, story, tmp_path):
     script = (DEPLOY_DIRECTORY / "slurm/storylog-epilog").read_text()
     script = script.replace("/var/tmp/", f"{tmp_path}/").replace("/etc/storylog/", f"{tmp_path}/")
     user = getpass.getuser()
@@ -86,6 +80,6 @@ def test_epilog_sends_the_events_and_always_succeeds(shared_cluster, story, tmp_
     run_killed_job(story, tmp_path / f"storylog-spool-{user}", "crash")
     (tmp_path / "spool.env").write_text("STORYLOG_ENDPOINT=\n")
     subprocess.run(["sh", "-c", script], env=environment, check=True)
-    (tmp_path / f"spool-{user}.env").write_text(f"STORYLOG_ENDPOINT={shared_cluster.endpoint}\n")
+    (tmp_path / f"spool-{user}.env").write_text(f"STORYLOG_ENDPOINT={spool_endpoint}\n")
     subprocess.run(["sh", "-c", script], env=environment, check=True)
     assert [event.payload for event in story.replay().events] == [b"crash"]

@@ -1,11 +1,14 @@
 #include <fcntl.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <filesystem>
 #include <fstream>
 #include <functional>
+#include <thread>
 
 #include "client/spool/spool_listing.h"
 #include "support/temporary_directory.h"
@@ -265,6 +268,63 @@ TEST_F(SpoolDirectoryTest, AllEventsMayHaveBeenSentIfTheHeaderCanBeOutdated) {
   const AttemptedRange range = acquire_ended_log()->get_attempted_range();
   EXPECT_EQ(range.end_offset, log_.get_end_offset());
   EXPECT_EQ(range.id_horizon, Timestamp(5s));
+}
+
+// Two events are appended, and the first is attempted.
+class CachedLimitTest : public SpoolDirectoryTest {
+ protected:
+  void SetUp() override {
+    append_events(1);
+    attempted_offset_ = log_.get_end_offset();
+    log_.record_attempt({attempted_offset_, Timestamp(5s)});
+    append_events(1);
+  }
+
+  std::string read_header() {
+    std::ifstream file(log_.get_header_path());
+    return {std::istreambuf_iterator<char>(file), {}};
+  }
+
+  void replace_header_file() {
+    std::filesystem::copy_file(log_.get_header_path(), path_ + "/copy");
+    std::filesystem::rename(path_ + "/copy", log_.get_header_path());
+  }
+
+  uint64_t attempted_offset_ = 0;
+};
+
+TEST_F(CachedLimitTest, OutlastsARebootOnceTheEndedLogWasListed) {
+  log_.release_locks();
+  ASSERT_TRUE(list_spool(path_, ""));
+  replace_header_file();
+  EXPECT_EQ(acquire_ended_log()->get_attempted_range().end_offset, attempted_offset_);
+}
+
+TEST_F(CachedLimitTest, IsVoidInACopyThatReplacesTheRemovedHeader) {
+  struct statx status {};
+  ASSERT_EQ(::statx(AT_FDCWD, log_.get_header_path().c_str(), 0, STATX_BTIME, &status), 0);
+  if ((status.stx_mask & STATX_BTIME) == 0) GTEST_SKIP() << "the file system records no birth time";
+  const std::string old_header = read_header();
+  log_.record_attempt({log_.get_end_offset(), Timestamp(5s)});
+  log_.release_locks();
+  std::this_thread::sleep_for(20ms);  // Exceeds the resolution of a birth time.
+  std::filesystem::remove(log_.get_header_path());
+  std::ofstream(log_.get_header_path()) << old_header;
+  EXPECT_EQ(acquire_ended_log()->get_attempted_range().end_offset, log_.get_end_offset());
+}
+
+TEST_F(CachedLimitTest, KnownIssueIsVoidInAHeaderThatWasOverwrittenInPlace) {
+  const std::string old_header = read_header();
+  log_.record_attempt({log_.get_end_offset(), Timestamp(5s)});
+  std::ofstream(log_.get_header_path()) << old_header;
+  const uint64_t end_offset = acquire_ended_log()->get_attempted_range().end_offset;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end_offset, log_.get_end_offset()), "end_offset");
+}
+
+TEST_F(CachedLimitTest, KnownIssueOutlastsARebootThatPrecedesAnyListing) {
+  replace_header_file();
+  const uint64_t end_offset = acquire_ended_log()->get_attempted_range().end_offset;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(end_offset, attempted_offset_), "end_offset");
 }
 
 TEST_F(SpoolDirectoryTest, AnAttemptLimitLastsUntilAnAttemptExceedsIt) {
