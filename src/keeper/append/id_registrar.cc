@@ -10,7 +10,8 @@ namespace storylog::keeper {
 namespace {
 
 constexpr Duration kRequestTimeout = 4s;  // Above that of the owner's requests to a merger.
-constexpr Duration kSlowOwnerLatency = 20ms;
+// Compared with a decaying maximum, which is 20 to 45 ms for a busy owner on small machines.
+constexpr Duration kSlowOwnerLatency = 60ms;
 constexpr size_t kRequestEventCount = 2048;  // No further append joins a request of this size.
 constexpr size_t kSmallAppendEventCount = 16;
 // Over all shards of a story. The owner must process that many well within the timeout of a failover.

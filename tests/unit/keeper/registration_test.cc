@@ -1,4 +1,5 @@
 #include "keeper/shards/shard_restoration.h"
+#include "schema/protocol/tick.h"
 #include "schema/registration_messages.h"
 #include "unit/keeper/keeper_fixture.h"
 
@@ -168,6 +169,31 @@ TEST_F(RegistrationTest, RegistersEachIdOnceWithAnOwnerThatIsSlowerThanTheDefaul
   EXPECT_EQ(count_repeated_registrations("first"), 1);
   EXPECT_EQ(count_repeated_registrations("second"), 0);
 }
+
+class LongTickRegistrationTest : public RegistrationTest {
+ protected:
+  LongTickRegistrationTest() { options_.min_tick = kLongTick; }
+
+  // Returns the latency of an append that arrives late in a tick, after a registration that took `owner_latency`.
+  Duration measure_late_append(Duration owner_latency) {
+    partitions_[kFirstPartition].is_commit_paused = true;
+    const auto response = send_append(make_request(kRemote), make_events("slow", 20));
+    simulator_.run_for(owner_latency);
+    partitions_[kFirstPartition].is_commit_paused = false;
+    EXPECT_THAT(wait_for_reply(response), IsAccepted());
+
+    simulator_.run_for(compute_send_delay(simulator_.get_time(), kLongTick) + 13ms);
+    const Timestamp send_time = simulator_.get_time();
+    AppendRequest request = make_request(kRemote);
+    request.waits_for_tick = true;
+    EXPECT_THAT(wait_for_reply(send_append(request, make_events("late", 1))), IsAccepted());
+    return simulator_.get_time() - send_time;
+  }
+};
+
+TEST_F(LongTickRegistrationTest, UsesBothSlotsOfABusyOwner) { EXPECT_LT(measure_late_append(40ms), kLongTick / 2); }
+
+TEST_F(LongTickRegistrationTest, UsesOneSlotOfASaturatedOwner) { EXPECT_GT(measure_late_append(80ms), kLongTick / 2); }
 
 TEST_F(RegistrationTest, SendsABacklogToTheOwnerInBoundedSteps) {
   FakePartition& log = partitions_[kFirstPartition];
