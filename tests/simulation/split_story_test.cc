@@ -1,5 +1,6 @@
 // Caller-chosen ids on a story with several shards, with default settings.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <list>
 
@@ -114,6 +115,25 @@ TEST_F(SplitStoryTest, ShardThatCannotReachTheOwnerUsesItsFollowers) {
   next_id -= writers.size();
   writers.reverse();
   EXPECT_THAT(run_writers(100ms, 100ms, true).back() / 1ms, is_one_probe_timeout);
+}
+
+// See journal/bugs/paused-id-owner-slows-hot-story.md.
+TEST_F(SplitStoryTest, KnownIssueSlowFollowerDelaysAllShardsWhileTheIdOwnersKeeperIsPaused) {
+  const auto measure_median_ms = [this] {
+    const std::vector<Duration> latencies = run_writers(500ms, 20ms, std::nullopt);
+    return latencies[latencies.size() / 2] / 1.0ms;
+  };
+  const double normal_median_ms = measure_median_ms();
+  const ShardDescriptor& owner = layout.shards.front();
+  cluster.get_host(get_leader(owner)).process->pause();
+  run_writers(1s, 20ms, std::nullopt);
+  EXPECT_LT(measure_median_ms(), 2 * normal_median_ms);
+
+  const PartitionRoute route = call_coordinator(GetRouteRequest{owner.partition});
+  cluster.get_host(route.keepers.at(1).name).machine.get_disk().get_faults().job_latency = {10ms, 40ms};
+  run_writers(2s, 20ms, std::nullopt);
+  const double median_ms = measure_median_ms();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(median_ms, 2 * normal_median_ms), "median_ms");
 }
 
 TEST_F(SplitStoryTest, HandoffReachesTheSuccessorsLeaderThroughItsFollowers) {
