@@ -56,7 +56,7 @@ ShardSender::ShardSender(Session& session, Owner& owner, AppendQueue& queue, con
 // Late replies mean a saturated keeper or a slow registration. Half as many requests relieve both.
 MonotonicTime ShardSender::get_tick_time(const AppendBatch& batch) const {
   const Duration tick = owner_.get_tick();
-  const bool skips_tick = !getenv("NO_SKIP") && tick > kShortTick && late_reply_count_ >= kMinLateReplyCount &&
+  const bool skips_tick = tick > kShortTick && late_reply_count_ >= kMinLateReplyCount &&
                           batch.tick_time.value() < last_tick_time_ + tick * 3 / 2;
   return batch.tick_time.value() + (skips_tick ? tick : 0ns);
 }

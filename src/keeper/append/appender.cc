@@ -370,7 +370,7 @@ void Appender::store_events(const CheckedAppend& append, const StoredShard& shar
     node.runtime.post_task(
         [responder = std::move(responder), reply = std::move(reply)] { responder.send_reply(reply); });
   };
-  proposer_.wait_to_reply(std::move(send_reply), getenv("SHARD_NOW") && append.get_registration_latency() > 0ns ? EntryTiming::kImmediate : choose_entry_timing(call.request, shard.record.shard));
+  proposer_.wait_to_reply(std::move(send_reply), choose_entry_timing(call.request, shard.record.shard));
 }
 
 }  // namespace storylog::keeper

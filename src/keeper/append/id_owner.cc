@@ -165,8 +165,7 @@ void IdOwner::finish_call(const Call& call, const StoredShard& owner, std::optio
     proposer_.raise_id_times(owner, Timestamp(), reply.expired_through);
   }
   const EntryTiming timing = call.request.waits_for_tick ? EntryTiming::kSharedTick : EntryTiming::kImmediate;
-  if (getenv("NO_COMMIT")) { proposer_.request_entry(timing); return call.responder.send_reply(reply); }
-  proposer_.reply_after_commit(call.responder, std::move(reply), getenv("OWNER_NOW") ? EntryTiming::kImmediate : timing);
+  proposer_.reply_after_commit(call.responder, std::move(reply), timing);
 }
 
 void IdOwner::handle_shard_end() {

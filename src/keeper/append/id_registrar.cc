@@ -32,14 +32,13 @@ struct SendSchedule {
 };
 
 SendSchedule select_send_schedule(Duration tick, uint32_t shard_count, Duration owner_latency) {
-  if (tick < kLongTick && !getenv("INTERVAL")) {
+  if (tick < kLongTick) {
     // This limits the owner to about 5,000 requests a second.
     Duration interval = get_slot_interval(tick);
     while (interval < shard_count * 200us) interval *= 2;
     return {interval, 800us};
   }
-  if (getenv("INTERVAL")) return {1us * atoi(getenv("INTERVAL")), 1us * atoi(getenv("LEAD"))};
-  if (owner_latency < (getenv("SLOW") ? 1ms * atoi(getenv("SLOW")) : kSlowOwnerLatency)) return {kLongTick / 2, getenv("LEAD") ? 1us * atoi(getenv("LEAD")) : 2500us};
+  if (owner_latency < kSlowOwnerLatency) return {kLongTick / 2, 2500us};
   return {kLongTick, 6ms};
 }
 
