@@ -146,6 +146,45 @@ The machine was slower for both kinds in the last round of B. In the other two, 
 writers' pipelines limit UUIDs was wrong, since deeper ones did not help. With 64 shards on 8 keepers, the owner's keeper also leads seven other shards.
 Several owners would divide its CPU time, but add packets and a wait for the slowest commit, and were not built.
 
+## What the second commit and the slots cost
+
+At full size, 0.5.0's hot story had a median of 72 ms to the acknowledgement, 85 to its unfiltered followers and 115 to its filtered ones. Other stories had 36, and the goal was 45. A shard's leader held an append for
+30 to 40 ms, of which the owner took 14.
+
+All figures below are **simulated**: 14 shards, 15 keepers at the long tick, 56 writers of 200 events/s and 24 followers. Delays of the network and the disks were chosen to come near the figures above. The simulation has no CPU limit,
+so it shows what a variant gains and not what its packets cost. Commit 838579cd has the switches and the test. Each row is one seed and 3 s.
+
+```sh
+NET_MAX=3500 DELAY_PERMILLE=100 DELAY_MAX=15 DISK_MIN=800 DISK_MAX=4000 WRITERS=56 SLOW=20 simulation_test --gtest_filter='HotStory*'
+```
+
+| Variant | Switches | Median, ms: acknowledgement; unfiltered; filtered | Unfiltered p99 | Outcome |
+|---|---|---|---|---|
+| 0.5.0 | | 65; 76; 89 | 111 | |
+| **Two requests per tick, until the owner takes 60 ms instead of 20** | `SLOW=60` | 61; 71; 84 | 105 | Kept. Two other seeds went from 75 to 71, and from 73 to 70 |
+| That, and the owner logs at once | `SLOW=60 OWNER_NOW=1` | 60; 70; 85 | 102 | 1 ms for more entries on the busiest keeper |
+| Four requests per tick, logged at once | `INTERVAL=5000 LEAD=0 OWNER_NOW=1` | 59; 69; 83 | 101 | 2 ms for twice the requests again |
+| A shard logs as soon as the owner replies | `SHARD_NOW=1` | 59; 75; 91 | 112 | An event is final only with the next entry of every other shard |
+| No slot at all | `INTERVAL=2500 LEAD=0 OWNER_NOW=1 SHARD_NOW=1` | 54; 69; 87 | 103 | The same |
+| Writers skip no tick | `NO_SKIP=1` | 57; 67; 80 | 96 | It doubles the appends of split stories, on keepers that are saturated by packets |
+| The owner replies before its commit. **Unsafe** | `NO_COMMIT=1` | 51; 62; 75 | 92 | The most that registrations in memory could gain |
+| The same with two requests per tick | `NO_COMMIT=1 INTERVAL=10000 LEAD=8000` | 48; 59; 72 | 90 | The same |
+| Generated ids, which need no registration | `GENERATED=1` | 31; 41; 55 | 71 | The limit |
+
+With a fast network and short ticks, 0.5.0 had 19 ms, no slot at the owner 18, no commit 15 and generated ids 13. The kept change does nothing there.
+
+**The slots were the wrong guess.** Removing all of them gains 6 of the 34 ms that a registration costs. The threshold of 20 ms was compared with a decaying maximum, so at full size 13 shards sent only 885 requests a second,
+mostly on the schedule for an overloaded owner. Now they send up to 1,300, which is about 6% more packets for the owner's keeper. An earlier run on 8 saturated keepers gained nothing from that, so the real gain may be smaller.
+
+**The second commit stays, and the goal of 45 ms is missed.** Even without that commit the median is 59 ms. Two safe designs were worked out, but neither was modelled or built, so no safety rule has changed.
+
+- *The owner replies before its commit.* The model's variant `grant_before_commit` stores an id twice. To prevent that, a new owner must commit a fence in every shard and fetch their recent ids before it registers any, also from shards
+  that have ended or trimmed them since. Its failover would then wait for all shards, in exchange for 12 ms.
+- *A shard logs the event while it registers the id.* The entry must be revocable, and the shard cannot close its time before the reply. Followers, and so filtered readers, learn of the decision only with a later entry.
+  That changes the log's format, the event index, handoffs and the recovery of a new leader. From the rows above, it would reach an estimated 55 ms.
+
+The rest is the writers' batching of 40 ms, which late replies cause, the slowest of 14 commits (10 ms), and the filtered followers' pages of 40 ms. The first and the last save packets that these machines cannot afford.
+
 ## Protecting the owner
 
 A story has at most about 50,000 ids in flight, so that a backlog cannot stall the owner. Two leaders that have not reached each other for

@@ -89,7 +89,8 @@ In 24 seeds of the model, the worst steady minute then had 5 handoffs. One seed 
 ## The id owner
 
 Every append with a caller-chosen id waits for the story's id owner. In a large story, that shard therefore gets almost no writers, and its
-keeper gets fewer other shards. It stays in its partition, because a move would copy its registrations.
+keeper gets fewer other shards. It stays in its partition, because a move would copy its registrations. If that keeper is overloaded, even
+[its small neighbors move](bugs/paused-id-owner-slows-hot-story.md).
 
 ## The ramp is quadratic
 
