@@ -214,8 +214,8 @@ void fetch_cluster_status(Session& session, const CallbackScope& scope, Duration
                            callback);
     }));
   };
-  session.call_coordinator(GetClusterStatusRequest{}, wait > 0s ? std::max(wait, kMinStatusTimeout) : timeout,
-                           scope.bind(on_reply));
+  if (wait > 0s) timeout = std::max(wait, kMinStatusTimeout);
+  session.call_coordinator(GetClusterStatusRequest{timeout}, timeout, scope.bind(on_reply));
 }
 
 void change_node(Session& session, const ChangeNodeRequest& request, Duration timeout, Callback<void> callback) {

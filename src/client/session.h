@@ -99,7 +99,8 @@ class Session {
   template <typename Request>
   void call_coordinator(Request request, Duration timeout, Callback<typename Request::Reply> callback) {
     client::start_coordinator_call(*this, coordinator_health_, {rpc_client_, std::move(request), std::move(callback)},
-                                   timeout, client::get_coordinator_hedge_delay<Request>());
+                                   timeout, client::get_coordinator_hedge_delay<Request>(),
+                                   client::get_max_reply_delay<Request>());
   }
 
   // Asks any coordinator. If that one reaches no merger, later calls prefer another.

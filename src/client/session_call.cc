@@ -86,7 +86,8 @@ class SessionCall : protected RetriedCall::Handler {
 
 class CoordinatorCall final : public SessionCall {
  public:
-  using SessionCall::SessionCall;
+  CoordinatorCall(TaskId id, Session& session, NodeHealth& health, ErasedRequest request, Duration max_reply_delay)
+      : SessionCall(id, session, &health, std::move(request)), max_reply_delay_(max_reply_delay) {}
 
  private:
   std::vector<NodeEndpoint> list_nodes() override { return session_.get_coordinators(); }
@@ -95,10 +96,11 @@ class CoordinatorCall final : public SessionCall {
     // The attempt ends before the call does, because its error says whether the connection could be opened.
     constexpr Duration kDeadlineMargin = 200us;
     const Duration remaining_time = std::max(get_remaining_time() - kDeadlineMargin, kDeadlineMargin);
-    send_request(node.name, {node.address}, std::min(attempt_timeout_, remaining_time));
+    send_request(node.name, {node.address}, std::min(std::max(attempt_timeout_, max_reply_delay_), remaining_time));
   }
-  // If all coordinators are slow, hedging at most doubles their load.
-  bool admit_hedge() override { return pending_attempt_count_ < 2; }
+  // If all coordinators are slow, hedging at most doubles their load. Long attempts must not keep the call from a third
+  // coordinator.
+  bool admit_hedge() override { return pending_attempt_count_ < 2 || max_reply_delay_ > 0s; }
   void handle_failure(const Error& error) override {
     --pending_attempt_count_;
     if (error.code == ErrorCode::kOutcomeUnknown) attempt_timeout_ = std::min<Duration>(2 * attempt_timeout_, 1min);
@@ -119,6 +121,7 @@ class CoordinatorCall final : public SessionCall {
     refusal_ ? fail_call(*refusal_) : fail_call(error.code, "a coordinator");
   }
 
+  const Duration max_reply_delay_;
   std::set<std::string> failed_nodes_;
   std::optional<Error> refusal_;  // The last error for which is_refusal holds.
   int pending_attempt_count_ = 0;
@@ -225,9 +228,9 @@ class LeaderCall final : public SessionCall {
 }  // namespace
 
 void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout,
-                            Duration hedge_delay) {
+                            Duration hedge_delay, Duration max_reply_delay) {
   session.get_scheduler()
-      .create_task<CoordinatorCall>(session, &health, std::move(request))
+      .create_task<CoordinatorCall>(session, health, std::move(request), max_reply_delay)
       .start_call({.timeout = timeout, .hedge_delay = hedge_delay});
 }
 

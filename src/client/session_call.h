@@ -33,7 +33,15 @@ constexpr Duration get_coordinator_hedge_delay() {
       std::is_same_v<Request, DescribeStoryRequest>) {
     return 100ms;  // These wait for etcd.
   }
+  if (std::is_same_v<Request, GetClusterStatusRequest>) return 1s;
   return RetryPolicy::kNever;
+}
+
+// The time for which a working coordinator may need to answer, if that exceeds the timeout of a first attempt. Such an
+// attempt stays pending while other coordinators are asked, because they would need as long.
+template <typename Request>
+constexpr Duration get_max_reply_delay() {
+  return std::is_same_v<Request, GetClusterStatusRequest> ? 8s : 0s;
 }
 
 inline Error convert_rejection(const Rejection& rejection) {
@@ -77,7 +85,7 @@ struct ErasedRequest {
 };
 
 void start_coordinator_call(Session& session, NodeHealth& health, ErasedRequest request, Duration timeout,
-                            Duration hedge_delay);
+                            Duration hedge_delay, Duration max_reply_delay);
 void start_leader_call(Session& session, PartitionId partition, ErasedRequest request, Duration timeout);
 
 }  // namespace client

@@ -18,12 +18,13 @@ MetricsService::MetricsService(const NodeContext& node, const LinuxRuntime& runt
 
 template <typename Request, typename Continuation>
 void MetricsService::add_report(MetricSet metrics, const Responder<GetMetricsReply>& responder, Continuation on_added) {
-  client_.call(node_.self.address, Request{}, kReportTimeout,
-               [=](const Result<typename Request::Reply>& report) mutable {
-                 if (!report) return responder.send_error(report.error());
-                 add_report_metrics(metrics, *report);
-                 on_added(metrics);
-               });
+  Request request{};
+  if constexpr (std::is_same_v<Request, GetClusterStatusRequest>) request.timeout = kReportTimeout;
+  client_.call(node_.self.address, request, kReportTimeout, [=](const Result<typename Request::Reply>& report) mutable {
+    if (!report) return responder.send_error(report.error());
+    add_report_metrics(metrics, *report);
+    on_added(metrics);
+  });
 }
 
 void MetricsService::collect_metrics(const Responder<GetMetricsReply>& responder) {

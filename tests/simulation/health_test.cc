@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "client/admin_operations.h"
 #include "simulation/harness/simulation.h"
 
 namespace storylog::simulation {
@@ -72,6 +73,57 @@ TEST_F(StatusTest, CoordinatorWithoutEtcdIsNotHealthy) {
 TEST_F(StatusTest, HungDiskIsAProblemAtOnce) {
   simulation.get_cluster().get_host("merger-1").machine.get_disk().get_faults().is_hung = true;
   EXPECT_THAT(fetch_problems(), testing::Contains(testing::StartsWith("node merger-1 ")));
+}
+
+// A merger's health check takes several seconds, as with a busy archive, and there are three coordinators to ask.
+struct SlowStatusTest : testing::Test {
+  SlowStatusTest() {
+    simulator.run_for(5s);
+    cluster.get_host("merger-1").machine.get_disk().get_faults().job_latency = {1500ms, 1500ms};
+    simulator.run_for(40s);
+  }
+
+  Result<ClusterStatus> fetch_status(Duration wait) {
+    std::optional<Result<ClusterStatus>> reply;
+    fetch_cluster_status(session, scope, wait, 10s, [&](const Result<ClusterStatus>& status) { reply = status; });
+    simulator.run_until([&] { return reply.has_value(); });
+    return reply.value();
+  }
+
+  Simulator simulator;
+  const Scenario scenario{.keeper_count = 3,
+                          .coordinator_count = 3,
+                          .merger_count = 2,
+                          .has_archive = true,
+                          .node_options = {.data_directory = "/data"}};
+  WorkloadState workload;
+  SimulatedCluster cluster{simulator, scenario, workload};
+  Session session{simulator.start_process("monitor"), cluster.get_coordinators()};
+  CallbackScope scope;
+};
+
+TEST_F(SlowStatusTest, ShortWaitYieldsAStatusThatNamesTheSlowNode) {
+  const Result<ClusterStatus> status = fetch_status(2s);
+  ASSERT_TRUE(status) << status.error().message;
+  EXPECT_THAT(status->problems, testing::Contains(testing::StartsWith("node merger-1 did not confirm its health")));
+}
+
+TEST_F(SlowStatusTest, ReplyToTheFirstAttemptCountsHoweverLateItIs) {
+  const Timestamp start = simulator.get_time();
+  const Result<ClusterStatus> status = fetch_status(0s);
+  ASSERT_TRUE(status) << status.error().message;
+  EXPECT_THAT((simulator.get_time() - start) / 1ms, testing::AllOf(testing::Gt(2000), testing::Lt(5000)));
+}
+
+TEST_F(SlowStatusTest, ThirdCoordinatorAnswersWhileTwoArePaused) {
+  cluster.get_host("merger-1").machine.get_disk().get_faults().job_latency = DiskFaults().job_latency;
+  simulator.run_for(5s);
+  for (const size_t index : {0, 1}) {
+    const Address& address = session.get_coordinators()[index].address;
+    cluster.get_host(address.substr(0, address.find(':'))).process->pause();
+  }
+  const Result<ClusterStatus> status = fetch_status(0s);
+  EXPECT_TRUE(status) << status.error().message;
 }
 
 TEST_F(StatusTest, ConcurrentRequestsShareProbes) {

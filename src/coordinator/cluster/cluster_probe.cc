@@ -24,8 +24,9 @@ const NodeRecord* find_relay(const ClusterView& view, std::string_view keeper_na
   return nullptr;
 }
 
-// A check may wait for the rest of one attempt on the archive, and then for its own.
-Duration compute_timeout(const ClusterView& view, RpcClient& client) {
+// A check may wait for the rest of one attempt on the archive, and then for its own. Only that time is subject to
+// `max_timeout`.
+Duration compute_timeout(const ClusterView& view, RpcClient& client, Duration max_timeout) {
   // Two requests to a node, and two of that node to a peer or to etcd.
   constexpr int kRoundTripCount = 4;
   Duration extra_timeout{};
@@ -35,13 +36,19 @@ Duration compute_timeout(const ClusterView& view, RpcClient& client) {
     extra_timeout = std::max(extra_timeout, node.merger_status.extra_health_timeout);
     round_trip_time = std::max(round_trip_time, client.get_round_trip_time(node.status.node.address));
   }
-  return kProbeTimeout + 2 * extra_timeout + kRoundTripCount * round_trip_time;
+  const Duration min_timeout = kProbeTimeout + kRoundTripCount * round_trip_time;
+  return std::clamp(max_timeout, min_timeout, min_timeout + 2 * extra_timeout);
 }
 
 class ClusterProbe {
  public:
-  ClusterProbe(client::TaskId id, CoordinatorContext& context, std::function<void(ProbeResult)> callback)
-      : id_(id), context_(context), callback_(std::move(callback)), timer_(context.node.runtime.create_timer()) {
+  ClusterProbe(client::TaskId id, CoordinatorContext& context, Duration max_timeout,
+               std::function<void(ProbeResult)> callback)
+      : id_(id),
+        context_(context),
+        timeout_(compute_timeout(context.cluster.get_view(), context.session.get_rpc_client(), max_timeout)),
+        callback_(std::move(callback)),
+        timer_(context.node.runtime.create_timer()) {
     timer_->start(timeout_, [this] { finish_probe(); });
     list_keys(kNodePrefix, node_listing_);
     list_keys(kNodeStatePrefix, state_listing_);
@@ -124,7 +131,7 @@ class ClusterProbe {
 
   void request_health(NodeReport& report) {
     const auto on_reply = [&report](Result<HealthReport> health) { report.health = std::move(health); };
-    context_.session.get_rpc_client().call(report.address, CheckHealthRequest{}, timeout_,
+    context_.session.get_rpc_client().call(report.address, CheckHealthRequest{}, call_timeout_,
                                            track_request<HealthReport>(on_reply));
   }
 
@@ -185,7 +192,10 @@ class ClusterProbe {
 
   const client::TaskId id_;
   CoordinatorContext& context_;
-  const Duration timeout_ = compute_timeout(context_.cluster.get_view(), context_.session.get_rpc_client());
+  const Duration timeout_;
+  // A timeout of a call could close the connection to a node whose check is only slow.
+  const Duration call_timeout_ =
+      compute_timeout(context_.cluster.get_view(), context_.session.get_rpc_client(), Duration::max());
   const std::function<void(ProbeResult)> callback_;
   const std::unique_ptr<Timer> timer_;
   size_t pending_count_ = 0;
@@ -201,8 +211,8 @@ class ClusterProbe {
 
 }  // namespace
 
-void probe_cluster(CoordinatorContext& context, std::function<void(ProbeResult)> callback) {
-  context.session.get_scheduler().create_task<ClusterProbe>(context, std::move(callback));
+void probe_cluster(CoordinatorContext& context, Duration max_timeout, std::function<void(ProbeResult)> callback) {
+  context.session.get_scheduler().create_task<ClusterProbe>(context, max_timeout, std::move(callback));
 }
 
 }  // namespace storylog

@@ -14,11 +14,11 @@ struct ProbeResult {
 };
 
 // Lists the nodes, their states and the partitions in etcd, and asks every live node for its report and health checks.
-// Calls `callback` within a second, unless the archive is slow.
+// Calls `callback` within a second. While the archive is slow, it waits longer, up to `max_timeout`.
 //
 // Invariant: if the result has no problem, then the records in its view are at least as new as etcd's were at the
 // call, and every live node in it has answered a request that was sent after the call, as its registered incarnation.
 // So have mirrors of the metadata in two failure domains. The monitor's cached state can therefore only add a problem.
-void probe_cluster(CoordinatorContext& context, std::function<void(ProbeResult)> callback);
+void probe_cluster(CoordinatorContext& context, Duration max_timeout, std::function<void(ProbeResult)> callback);
 
 }  // namespace storylog

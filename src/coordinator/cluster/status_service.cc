@@ -13,6 +13,7 @@ namespace storylog {
 namespace {
 
 constexpr Duration kWatermarkTimeout = 500ms;
+constexpr Duration kReplyMargin = 300ms;  // For the wait for a probe, and for the messages from and to the caller.
 // The interval between two probes grows with the cluster, so that each coordinator probes at most 4,000 nodes a second.
 constexpr Duration kMinProbeInterval = 10ms;
 constexpr Duration kProbeIntervalPerNode = 250us;
@@ -67,8 +68,9 @@ Result<void> check_connectivity(const CoordinatorContext& context) {
 StatusService::StatusService(CoordinatorContext& context, const BalancerElection& election)
     : context_(context), election_(election), pause_timer_(context.node.runtime.create_timer()) {
   context.node.server.register_handler<GetClusterStatusRequest>(
-      [this](GetClusterStatusRequest, const Responder<ClusterStatus>& responder) {
+      [this](const GetClusterStatusRequest& request, const Responder<ClusterStatus>& responder) {
         waiting_responders_.push_back(responder);
+        longest_timeout_ = std::max(longest_timeout_, request.timeout.value_or(Duration::max()));
         if (!pause_timer_->is_pending()) start_probe();
       });
   context.node.server.register_handler<CheckConnectivityRequest>(
@@ -86,7 +88,8 @@ void StatusService::start_probe() {
       [responders = std::exchange(waiting_responders_, {})](const ClusterStatus& status) {
         for (const Responder<ClusterStatus>& responder : responders) responder.send_reply(status);
       };
-  probe_cluster(context_, [this, send_replies](const ProbeResult& probe) {
+  const Duration max_timeout = std::exchange(longest_timeout_, {}) - kWatermarkTimeout - kReplyMargin;
+  probe_cluster(context_, max_timeout, [this, send_replies](const ProbeResult& probe) {
     // Mergers read the watermarks from etcd. A second wait for a silent merger would exceed the client's first attempt.
     probe.has_metadata ? add_watermarks(context_, probe.responsive_mergers, compute_status(probe), send_replies)
                        : send_replies(compute_status(probe));

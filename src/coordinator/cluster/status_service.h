@@ -22,6 +22,7 @@ class StatusService {
   CoordinatorContext& context_;
   const BalancerElection& election_;
   std::vector<Responder<ClusterStatus>> waiting_responders_;
+  Duration longest_timeout_{};          // Of the waiting requests.
   std::unique_ptr<Timer> pause_timer_;  // No probe starts while it is pending.
 };
 

@@ -16,6 +16,11 @@ namespace storylog {
 struct GetClusterStatusRequest {
   static constexpr MethodId kMethod = 90;
   using Reply = ClusterStatus;
+
+  // For how long the caller waits. A node whose slow health check would exceed it is reported as a problem.
+  std::optional<Duration> timeout;
+
+  STORYLOG_FIELDS((1, timeout))
 };
 
 enum class ChangeTarget : uint8_t { kStory = 1, kQuota = 2, kNode = 3 };
