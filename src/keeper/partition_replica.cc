@@ -13,7 +13,8 @@ PartitionReplica::Leadership::Leadership(PartitionContext& partition)
       id_owner(partition, proposer),
       claims(partition, proposer, load_meter),
       commands(partition, proposer),
-      handoffs(partition, proposer) {}
+      handoffs(partition, proposer),
+      early_requests(partition) {}
 
 PartitionReplica::PartitionReplica(KeeperContext& keeper, PartitionId partition, ReplicatedLog& log,
                                    PublishedIdsFactory create_published_ids)
@@ -44,6 +45,7 @@ void PartitionReplica::apply_entry(const LogEntry& entry) {
   reader_.handle_applied_entry(previous_clock);
   feed_index_.handle_applied_entry(reader_.get_close_delay());
   if (leadership_) leadership_->proposer.handle_applied_entry(entry.index);
+  if (leadership_) leadership_->early_requests.handle_applied_entry();
   if (leadership_ && partition_.state.has_ended_shard()) {
     leadership_->appender.handle_shard_end();
     leadership_->id_owner.handle_shard_end();
@@ -59,6 +61,7 @@ void PartitionReplica::stop_leading() {
   leadership_->id_owner.reject_waiting_requests(make_not_leader_rejection());
   leadership_->claims.reject_waiting_requests(make_not_leader_rejection());
   leadership_->handoffs.fail_handoffs();
+  leadership_->early_requests.reject_requests(make_not_leader_rejection());
   leadership_.reset();
   partition_.state.drop_reservations();
 }
@@ -147,13 +150,29 @@ void PartitionReplica::handle_append(AppendCall call) {
   if (leadership_) {
     if (std::optional<std::string> cause = find_stall_cause())
       return send_rejection(call.responder, make_unavailable_rejection(std::move(*cause)));
+    if (leadership_->early_requests.should_hold_request(call.request.shard)) {
+      return leadership_->early_requests.hold_request(call.request.shard, call.records.size(), call.responder,
+                                                      [this, call] { handle_append(call); });
+    }
     return leadership_->appender.submit_append(std::move(call));
   }
   if (call.request.waits_for_reopening || !send_data_loss(call.responder))
     send_rejection(call.responder, make_not_leader_rejection());
 }
 
+template <typename Request>
+bool PartitionReplica::try_hold_request(ShardId shard, Request& request,
+                                        const Responder<typename Request::Reply>& responder) {
+  if (!leadership_ || !leadership_->early_requests.should_hold_request(shard)) return false;
+  const size_t size_bytes = serialize(request).size();
+  leadership_->early_requests.hold_request(
+      shard, size_bytes, responder,
+      [this, request = std::move(request), responder] { handle_request(request, responder); });
+  return true;
+}
+
 void PartitionReplica::handle_request(RegisterIdsRequest request, Responder<RegisterIdsReply> responder) {
+  if (try_hold_request(request.owner.id, request, responder)) return;
   if (auto rejection = check_command_capacity()) return send_rejection(responder, std::move(*rejection));
   leadership_->id_owner.register_ids(std::move(request), std::move(responder));
 }
@@ -164,6 +183,7 @@ void PartitionReplica::handle_request(const ResolveIdsRequest& request, const Re
 }
 
 void PartitionReplica::handle_request(ReadShardRequest request, Responder<ReadShardReply> responder) {
+  if (try_hold_request(request.shard, request, responder)) return;
   reader_.read_shard(std::move(request), std::move(responder));
 }
 

@@ -9,6 +9,7 @@
 #include "keeper/read/route_watchers.h"
 #include "keeper/read/shard_reader.h"
 #include "keeper/rejections.h"
+#include "keeper/shards/early_request_queue.h"
 #include "keeper/shards/handoff_driver.h"
 #include "keeper/shards/shard_commands.h"
 #include "schema/claim_retention_messages.h"
@@ -100,6 +101,7 @@ class PartitionReplica final : public StateMachine {
     ClaimService claims;
     ShardCommands commands;
     HandoffDriver handoffs;
+    EarlyRequestQueue early_requests;
   };
 
   // Returns why the log does not advance, if a keeper's lack of disk space or memory may be the cause.
@@ -115,6 +117,9 @@ class PartitionReplica final : public StateMachine {
   void notify_leader(const Notice& notice);
   // Returns whether the caller's token may append to the shard, and answers the call if not.
   bool authorize_append(const AppendCall& call) const;
+  // Returns whether it has moved `request` to the EarlyRequestQueue.
+  template <typename Request>
+  bool try_hold_request(ShardId shard, Request& request, const Responder<typename Request::Reply>& responder);
   template <typename Request>
   void handle_claim_request(Request request, Responder<typename Request::Reply> responder);
 

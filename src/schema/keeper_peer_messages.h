@@ -40,11 +40,19 @@ struct ShardInheritance {
                   (205, paused_leases_from))
 };
 
+struct TransferShardReply {
+  std::optional<Rejection> rejection;  // Absent once the request is committed.
+  // If the shard opened now, its leader would have to ask a merger about every new caller-chosen id.
+  bool is_loading_filters = false;
+
+  STORYLOG_FIELDS((1, rejection), (2, is_loading_filters))
+};
+
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to
 // the successor's leader. Idempotent, and without effect once the shard is open.
 struct TransferShardRequest {
   static constexpr MethodId kMethod = 60;
-  using Reply = ControlReply;
+  using Reply = TransferShardReply;
 
   StoryDescriptor story;
   ShardDescriptor shard;

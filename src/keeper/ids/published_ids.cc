@@ -76,6 +76,7 @@ class ShardPublishedIds final : public PublishedIds {
   }
 
   void keep_filters() override { use_filters(); }
+  bool is_loading_filters() const override { return !has_load_failed_ && make_filter_request(); }
 
   Timestamp get_expired_through() const override {
     return std::min(expired_through_, std::max(trim_point_, searched_through_));
@@ -214,13 +215,17 @@ class ShardPublishedIds final : public PublishedIds {
       shared.mergers.call_merger({request->story}, *request,
                                  [=](const Result<GetIdFilterReply>& reply, const SharedBytes& bytes) mutable {
                                    on_done({});
-                                   if (reply) add_part(*reply, bytes);
+                                   add_part(reply, bytes);
                                  });
     };
     shared_.filter_loads.join_request(number_, send_request, {});
   }
 
-  void add_filter_part(const GetIdFilterRequest& request, const GetIdFilterReply& reply, const SharedBytes& bytes) {
+  void add_filter_part(const GetIdFilterRequest& request, const Result<GetIdFilterReply>& result,
+                       const SharedBytes& bytes) {
+    has_load_failed_ = !result;
+    if (!result) return;
+    const GetIdFilterReply& reply = *result;
     const std::optional<GetIdFilterRequest> expected = make_filter_request();
     if (!expected || expected->end != request.end || expected->part_index != request.part_index) return;
     if (reply.block_count == 0 || reply.block_count > expected->block_count) return evict_filters();
@@ -240,6 +245,7 @@ class ShardPublishedIds final : public PublishedIds {
   size_t counted_bytes_ = 0;  // This shard's share of `shared_.used_bytes`.
   CacheState state_ = CacheState::kIdle;
   int remaining_tick_count_ = 0;  // Until the state becomes kIdle.
+  bool has_load_failed_ = false;
   Timestamp trim_point_;
   Timestamp searched_through_;
   Timestamp expired_through_;

@@ -42,6 +42,8 @@ class PublishedIds {
 
   // Keeps the filters in memory for a while, as a lookup does.
   virtual void keep_filters() = 0;
+  // Returns whether the filters are incomplete, and the last request for a part of them has not failed.
+  virtual bool is_loading_filters() const { return false; }
 
   // Returns the time, at most a published one, below which the answers so far may have omitted expired events.
   virtual Timestamp get_expired_through() const = 0;

@@ -7,6 +7,14 @@
 #include "keeper/rejections.h"
 
 namespace storylog::keeper {
+namespace {
+
+// From the start of a handoff, its source waits this long for the successors' id filters. A split is more urgent,
+// because its story may be outgrowing the keeper.
+constexpr Duration kMoveFilterTimeout = 2s;
+constexpr Duration kSplitFilterTimeout = 500ms;
+
+}  // namespace
 
 HandoffDriver::HandoffDriver(PartitionContext& partition, Proposer& proposer)
     : partition_(partition), proposer_(proposer) {
@@ -104,6 +112,11 @@ void HandoffDriver::end_source_if_prefetched(ShardRecord source, const Handoff& 
     if (!prefetched_through) return;
     source.prefetched_ids_through = std::min(source.prefetched_ids_through, *prefetched_through);
   }
+  const Duration filter_timeout = handoff.transfers.size() > 1 ? kSplitFilterTimeout : kMoveFilterTimeout;
+  if (partition_.keeper.node.runtime.get_monotonic_time() < handoff.start_time + filter_timeout &&
+      std::ranges::any_of(handoff.transfers, &ShardTransfer::is_successor_loading_filters))
+    return;
+  for (const auto& transfer : handoff.transfers) transfer->stop_prefetching();
   const ShardId shard = source.shard.id;
   source.end_at(partition_.log.advance_clock(), ShardState::kEnding);
   proposer_.update_shard(std::move(source));

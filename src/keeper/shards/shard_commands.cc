@@ -50,6 +50,17 @@ Result<void> validate_count(std::string_view element_name, size_t count, size_t 
   return make_error(ErrorCode::kInvalidArgument, "request has {} {}; the limit is {}", count, element_name, max_count);
 }
 
+// Starts to load the filters that `successor`, which may be null, will need once it opens. Returns whether they are
+// being loaded.
+bool preload_filters(const StoredShard* successor, bool has_chosen_ids) {
+  if (successor == nullptr || successor->record.state != ShardState::kImporting) return false;
+  const ShardDescriptor& shard = successor->record.shard;
+  if (shard.routes_by_writer && !is_id_owner(shard)) return false;
+  PublishedIds& published_ids = successor->ids->get_published_ids(shard.id);
+  if (has_chosen_ids) published_ids.keep_filters();
+  return published_ids.is_loading_filters();
+}
+
 }  // namespace
 
 Result<ResolveNowReply> ShardCommands::execute_request(const ResolveNowRequest& request) const {
@@ -235,8 +246,8 @@ void ShardCommands::import_registration(RegisteredIds ids, const StoredShard& sh
   if (!ids.fingerprints.empty()) proposer_.add_registration(shard, ids);
 }
 
-Result<ControlReply> ShardCommands::execute_request(const TransferShardRequest& request) {
-  if (auto rejection = check_repaired()) return ControlReply{std::move(rejection)};
+Result<TransferShardReply> ShardCommands::execute_request(const TransferShardRequest& request) {
+  if (auto rejection = check_repaired()) return TransferShardReply{std::move(rejection)};
   if (auto valid = validate_new_shard(request.story, request.shard); !valid) return valid.error();
   if (auto valid = validate_count("ids", request.ids.size() / kIdEntryBytes, kMaxTransferredIdCount); !valid) {
     return valid.error();
@@ -252,7 +263,7 @@ Result<ControlReply> ShardCommands::execute_request(const TransferShardRequest& 
 
   ShardRecord record{request.story, request.shard};
   if (const ShardRecord* existing_record = proposer_.find_shard(request.shard.id)) {
-    if (existing_record->state != ShardState::kImporting) return ControlReply();
+    if (existing_record->state != ShardState::kImporting) return TransferShardReply();
     // The lost entries may have imported ids, so the source starts again.
     if (existing_record->is_suspended && !request.is_first)
       return make_error(ErrorCode::kNotFound, "partition={} lost ids of shard={}", partition_.id, request.shard.id);
@@ -261,19 +272,21 @@ Result<ControlReply> ShardCommands::execute_request(const TransferShardRequest& 
   } else if (!request.is_first) {
     return make_error(ErrorCode::kNotFound, "partition={} has no importing shard={}", partition_.id, request.shard.id);
   } else if (auto rejection = check_new_shard(request.deadline)) {
-    return ControlReply{std::move(rejection)};
+    return TransferShardReply{std::move(rejection)};
   }
 
+  const StoredShard* shard = partition_.state.find_shard(request.shard.id);
   if (!entries->empty() || !registrations.empty()) {
-    const StoredShard* shard = partition_.state.find_shard(request.shard.id);
-    if (shard == nullptr) return ControlReply{make_not_open_rejection(request.shard.id)};
+    if (shard == nullptr) return TransferShardReply{make_not_open_rejection(request.shard.id)};
     import_ids(*entries, *shard, record);
     for (RegisteredIds& ids : registrations) import_registration(std::move(ids), *shard, record);
   }
+  const bool has_chosen_ids = !registrations.empty() || std::ranges::any_of(*entries, &IdEntry::needs_id_record);
+  const TransferShardReply reply{.is_loading_filters = preload_filters(shard, has_chosen_ids)};
   record.skipped_ids_through = std::max(record.skipped_ids_through, request.skipped_ids_through);
   if (request.inheritance) record.inherit_from(*request.inheritance);
   proposer_.update_shard(std::move(record));
-  return ControlReply();
+  return reply;
 }
 
 Result<ControlReply> ShardCommands::execute_request(const JoinShardsRequest& request) {

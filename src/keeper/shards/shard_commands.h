@@ -18,7 +18,7 @@ class ShardCommands {
   Result<ControlReply> execute_request(const CreateShardRequest& request);
   // Only records the intent; a Handoff carries it out.
   Result<ControlReply> execute_request(const HandOffShardRequest& request);
-  Result<ControlReply> execute_request(const TransferShardRequest& request);
+  Result<TransferShardReply> execute_request(const TransferShardRequest& request);
   Result<ControlReply> execute_request(const JoinShardsRequest& request);
   Result<DescribeShardReply> execute_request(const EndShardRequest& request);
   Result<ControlReply> execute_request(const TrimStoriesRequest& request);

@@ -88,22 +88,29 @@ void ShardTransfer::send_request() {
   timer_->cancel();
   is_request_in_flight_ = true;
   partition_.keeper.session.call_leader(successor_.partition, std::move(request), kRequestTimeout,
-                                        scope_.bind([this, progress](const Result<ControlReply>& reply) {
+                                        scope_.bind([this, progress](const Result<TransferShardReply>& reply) {
                                           is_request_in_flight_ = false;
-                                          reply ? handle_success(progress) : handle_failure(reply.error());
+                                          reply ? handle_success(progress, *reply) : handle_failure(reply.error());
                                         }));
 }
 
-void ShardTransfer::handle_success(const Progress& progress) {
+void ShardTransfer::stop_prefetching() {
+  STORYLOG_CHECK(prefetched_through_.has_value(), "shard={}", successor_.id);
+  is_prefetching_ = false;
+  timer_->cancel();
+}
+
+void ShardTransfer::handle_success(const Progress& progress, const TransferShardReply& reply) {
   STORYLOG_CHECK(progress.next_sequence >= next_sequence_ && !is_successor_open_, "shard={}", successor_.id);
   is_successor_created_ = true;
   next_sequence_ = progress.next_sequence;
   prefetched_through_ = progress.prefetched_through;
   is_successor_open_ = progress.is_successor_open;
-  if (prefetched_through_ && partition_.state.find_shard(source_)->record.is_open()) {
-    timer_->start(kPrefetchInterval, [this] { send_request(); });
-  } else {
+  is_successor_loading_filters_ = reply.is_loading_filters;
+  if (!prefetched_through_ || !partition_.state.find_shard(source_)->record.is_open()) {
     send_request();
+  } else if (is_prefetching_) {
+    timer_->start(kPrefetchInterval, [this] { send_request(); });
   }
   on_progress_();
 }

@@ -17,10 +17,13 @@ class ShardTransfer {
 
   // Sends the next request now, unless one is in flight or the successor is open. Does not call the log.
   void send_request();
+  // Makes a transfer that has caught up wait for send_request, so that no request is in flight ahead of the last one.
+  void stop_prefetching();
 
   // If the transfer has caught up, returns a time below which the successor has all ids.
   std::optional<Timestamp> get_prefetched_through() const { return prefetched_through_; }
   const ShardDescriptor& get_successor() const { return successor_; }
+  bool is_successor_loading_filters() const { return is_successor_loading_filters_; }
   bool is_successor_open() const { return is_successor_open_; }
 
  private:
@@ -33,7 +36,7 @@ class ShardTransfer {
 
   // Returns the sequence number of the first id that was not examined.
   uint64_t collect_ids(const StoryIds& ids, TransferShardRequest& request);
-  void handle_success(const Progress& progress);
+  void handle_success(const Progress& progress, const TransferShardReply& reply);
   void handle_failure(const Error& error);
 
   PartitionContext& partition_;
@@ -47,6 +50,8 @@ class ShardTransfer {
   uint64_t next_sequence_ = 0;
   uint64_t last_committed_end_;  // The end of the source's committed ids at the previous request.
   std::optional<Timestamp> prefetched_through_;
+  bool is_prefetching_ = true;
+  bool is_successor_loading_filters_ = false;
   bool is_successor_open_ = false;
   bool is_request_in_flight_ = false;
   std::unique_ptr<Timer> timer_;
