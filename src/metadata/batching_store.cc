@@ -123,7 +123,13 @@ void BatchingStore::finish_batch(std::vector<Request> batch, const Result<std::o
 }
 
 void BatchingStore::get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) {
-  queued_reads_.push_back({key, std::move(callback), runtime_.get_monotonic_time()});
+  get_keys({key}, [callback = std::move(callback)](Result<KeyLookups> entries) {
+    entries ? callback(std::move(entries->front())) : callback(entries.error());
+  });
+}
+
+void BatchingStore::get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) {
+  queued_reads_.push_back({keys, std::move(callback), runtime_.get_monotonic_time()});
   if (queued_reads_.size() == 1) read_timer_->start(0ms, [this] { send_queued_reads(); });
 }
 
@@ -131,8 +137,9 @@ void BatchingStore::send_queued_reads() {
   for (; !queued_reads_.empty() && pending_read_batch_count_ < kMaxPendingBatchCount; ++pending_read_batch_count_) {
     std::vector<Read> reads;
     std::vector<std::string> keys;
-    for (; !queued_reads_.empty() && keys.size() < Transaction::kMaxOperationCount; queued_reads_.pop_front()) {
-      keys.push_back(reads.emplace_back(std::move(queued_reads_.front())).key);
+    for (; !queued_reads_.empty(); queued_reads_.pop_front()) {
+      if (!reads.empty() && keys.size() + queued_reads_.front().keys.size() > Transaction::kMaxOperationCount) break;
+      std::ranges::copy(reads.emplace_back(std::move(queued_reads_.front())).keys, std::back_inserter(keys));
     }
     store_.get_keys(keys, scope_.bind([this, reads = std::move(reads)](Result<KeyLookups> entries) mutable {
       finish_reads(std::move(reads), std::move(entries));
@@ -143,8 +150,12 @@ void BatchingStore::send_queued_reads() {
 void BatchingStore::finish_reads(std::vector<Read> reads, Result<KeyLookups> entries) {
   if (!entries) take_expired_entries(queued_reads_, runtime_.get_monotonic_time(), reads);
   const auto observer = scope_.create_observer();
-  for (size_t index = 0; index < reads.size(); ++index) {
-    entries ? reads[index].callback(std::move((*entries)[index])) : reads[index].callback(entries.error());
+  size_t entry_index = 0;
+  for (const Read& read : reads) {
+    KeyLookups own_entries;
+    while (entries && own_entries.size() < read.keys.size())
+      own_entries.push_back(std::move((*entries)[entry_index++]));
+    entries ? read.callback(std::move(own_entries)) : read.callback(entries.error());
     if (observer.expired()) return;
   }
   --pending_read_batch_count_;

@@ -11,7 +11,7 @@ namespace storylog {
 
 // Commits concurrent transactions that do not conflict as one, since a transaction costs etcd and the mirrors much more
 // than a key does. If a condition of such a batch fails, one read finds the transactions that it concerns, and the
-// others join the next batch. Concurrent calls of get_key share a request too.
+// others join the next batch. Concurrent reads share a request too, which has all keys of each.
 //
 // The number of pending requests is bounded, so a slower store gets larger batches instead of more requests.
 class BatchingStore final : public MetadataStore {
@@ -22,10 +22,8 @@ class BatchingStore final : public MetadataStore {
   void commit_transaction(Transaction transaction, Callback<std::optional<Revision>> callback) override;
   ClusterVersion get_cluster_version() const override { return store_.get_cluster_version(); }
   void get_key(const std::string& key, Callback<std::optional<KeyValue>> callback) override;
+  void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override;
 
-  void get_keys(const std::vector<std::string>& keys, Callback<KeyLookups> callback) override {
-    store_.get_keys(keys, std::move(callback));
-  }
   void list_keys(const std::string& prefix, Callback<KeyListing> callback) override {
     store_.list_keys(prefix, std::move(callback));
   }
@@ -41,8 +39,8 @@ class BatchingStore final : public MetadataStore {
     MonotonicTime queue_time;
   };
   struct Read {
-    std::string key;
-    Callback<std::optional<KeyValue>> callback;
+    std::vector<std::string> keys;
+    Callback<KeyLookups> callback;
     MonotonicTime queue_time;
   };
 

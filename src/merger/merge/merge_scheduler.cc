@@ -54,6 +54,11 @@ ReportShardsReply MergeScheduler::handle_report(const ReportShardsRequest& repor
   std::set<StoryId> reported_stories;
   for (const ShardDescription& shard : report.shards) {
     if (!stories_.contains(shard.story.id)) new_stories_.insert(shard.story.id);
+    // No build is due before tiers.merge_after, so stories that start together share one read of their records.
+    if (new_stories_.contains(shard.story.id)) {
+      load_time_ = std::min(load_time_,
+                            std::min(shard.oldest_timestamp, tiers_.clock.get_time()) + tiers_.options.merge_after / 2);
+    }
     StoryPlan& plan = stories_[shard.story.id].plan;
     plan.update_shard(shard, tiers_.get_monotonic_time(), report.merge_delay);
     reported_stories.insert(shard.story.id);
@@ -119,7 +124,8 @@ std::set<StoryId> MergeScheduler::list_failed_stories() const {
 }
 
 void MergeScheduler::load_new_stories() {
-  if (new_stories_.empty() || std::exchange(is_loading_, true)) return;
+  if (tiers_.clock.get_time() < load_time_ || std::exchange(is_loading_, true)) return;
+  load_time_ = Timestamp::max();
   const std::set<StoryId> ids = std::exchange(new_stories_, {});
   tiers_.catalog.read_records(ids, Freshness::kCached, [this, ids](const CatalogRecords& records) {
     is_loading_ = false;

@@ -75,7 +75,8 @@ class MergeScheduler {
   std::map<StoryId, Story> stories_;
   // These two spare the scheduler a scan of all stories.
   std::set<StoryId> new_stories_;
-  std::set<StoryId> changed_stories_;  // May have segments to publish.
+  std::set<StoryId> changed_stories_;       // May have segments to publish.
+  Timestamp load_time_ = Timestamp::max();  // Of the catalog records of `new_stories_`.
   bool is_loading_ = false;
   // For each story whose watermark waits for a build: that watermark, and since when it has waited.
   std::map<StoryId, std::pair<Timestamp, MonotonicTime>> blocked_stories_;

@@ -97,6 +97,23 @@ TEST_F(BatchingStoreTest, QueuedRequestsFailWithinOneTimeoutOfAStalledStore) {
   EXPECT_EQ(error_count, 2 * kKeyCount);
 }
 
+TEST_F(BatchingStoreTest, ConcurrentReadsOfSeveralKeysShareRequests) {
+  constexpr size_t kReadCount = Transaction::kMaxOperationCount;
+  size_t result_count = 0;
+  for (size_t index = 0; index < kReadCount; ++index) {
+    const std::string key = fmt::format("test/{}", index);
+    simulator_.get_metadata().put_key(key, key);
+    store_.get_keys({"test/absent", key}, [&, key](const Result<KeyLookups>& entries) {
+      ++result_count;
+      ASSERT_EQ(entries->size(), 2U);
+      EXPECT_FALSE(entries->front());
+      EXPECT_EQ(entries->back().value().value, key);
+    });
+  }
+  EXPECT_TRUE(simulator_.run_until([&] { return result_count == kReadCount; }));
+  EXPECT_EQ(simulator_.get_metadata().get_traffic().at("test").read_count, 3U);
+}
+
 TEST_F(BatchingStoreTest, OneOfTwoTransactionsOnAKeyWins) {
   const std::vector<std::optional<Revision>> revisions = create_keys({"first", "shared", "shared"});
   ASSERT_NE(revisions[1].has_value(), revisions[2].has_value());
