@@ -387,7 +387,7 @@ class PartitionPlanner {
   }
 
   void list_replaceable_assignees(PartitionRecord& partition) {
-    partition.replaceable_assignees.clear();
+    const std::vector<std::string> previous_names = std::exchange(partition.replaceable_assignees, {});
     for (size_t index = 0; index < partition.assignees.size(); ++index) {
       const KeeperUsage* assignee = &get_keeper(partition.assignees[index]);
       const KeeperList peers = list_other_assignees(partition, index);
@@ -400,8 +400,11 @@ class PartitionPlanner {
         return keeper != assignee && !shares_domain(domain_, *keeper, peers) &&
                !(assignee->lacks_resources() && keeper->lacks_resources());
       };
-      if (std::ranges::any_of(available_keepers_, can_replace))
-        partition.replaceable_assignees.push_back(partition.assignees[index].name);
+      // Otherwise a zone's loss would change every record, while the keepers need etcd for their failovers.
+      const std::string& name = partition.assignees[index].name;
+      const bool stays_listed = !assignee->is_live() && std::ranges::count(previous_names, name) > 0;
+      if (stays_listed || std::ranges::any_of(available_keepers_, can_replace))
+        partition.replaceable_assignees.push_back(name);
     }
   }
 

@@ -230,6 +230,13 @@ TEST_F(PartitionPlannerTest, KeepsTheAssigneesOfAnAbsentZoneUnlessThereIsAFourth
   }
 }
 
+TEST_F(PartitionPlannerTest, LossOfAZoneChangesNoRecord) {
+  for (int index = 0; index < 12; ++index) add_keeper(index, fmt::format("zone-{}", index % 3));
+  apply_all_plans();
+  for (int index = 0; index < 12; index += 3) stop_keeper(index, 2s);
+  EXPECT_THAT(plan_partitions(get_view(), 45s, SIZE_MAX), SizeIs(0));
+}
+
 TEST_F(PartitionPlannerTest, CreatesNothingOnOneMachine) {
   for (int index = 0; index < 3; ++index) add_keeper(index, "", "machine");
   EXPECT_THAT(plan_changes(), IsEmpty());
