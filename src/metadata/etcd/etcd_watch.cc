@@ -37,7 +37,9 @@ EtcdWatch::EtcdWatch(Runtime& runtime, GatewayClient& client, MessageCodec codec
       "/v3/watch", client.get_token(), codec_.encode_watch_request(prefix, first_revision),
       [this](const Result<HttpResponse>& remainder) { end_watch(describe_stream_end(remainder)); },
       [this](std::string_view line) { handle_line(line); });
-  schedule_probe();
+  // The nodes of a cluster start their watches together, and would otherwise always probe at the same time.
+  probe_timer_->start(probe_interval - Duration(runtime.generate_random() % probe_interval.count()),
+                      [this] { send_probe(); });
 }
 
 void EtcdWatch::handle_line(std::string_view line) {
