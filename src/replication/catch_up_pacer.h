@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <vector>
 
 #include "core/units.h"
 #include "replication/replicated_log.h"
@@ -20,8 +21,8 @@ class CatchUpPacer {
 
  private:
   LogIndex entry_count_ = 1;
-  Duration min_duration_ = Duration::max();
-  std::array<Duration, 3> recent_delays_{};  // The newest is last.
+  std::vector<Duration> fastest_durations_;     // Sorted.
+  std::array<Duration, 3> recent_durations_{};  // The newest is last.
 };
 
 }  // namespace storylog
