@@ -43,6 +43,9 @@ void Replica::schedule_update() {
 void Replica::update_role() {
   const Epoch active_epoch = get_active_epoch(state_.key.get_record()).number;
   if (leader_ && leader_->get_epoch().number != active_epoch) stop_leading();
+  if (leader_) leader_->apply_follower_removal();
+  if (follower_removal_) follower_removal_->advance_steps();
+  if (follower_removal_ && follower_removal_->is_finished()) follower_removal_.reset();
   if (reconfiguration_) reconfiguration_->advance_steps();
   if (reconfiguration_ && reconfiguration_->is_finished()) finish_reconfiguration();
   if (leader_ && !leader_->is_serving()) {
@@ -51,11 +54,14 @@ void Replica::update_role() {
     leader_->start_serving(state_machine_);
     state_machine_.start_leading();
   }
-  if (std::exchange(route_epoch_, active_epoch) != active_epoch) {
+  const bool is_new_epoch = std::exchange(route_epoch_, active_epoch) != active_epoch;
+  if (is_new_epoch) {
     data_loss_.reset();
     last_attempt_error_.reset();
-    state_machine_.handle_route_change();
   }
+  const size_t member_count = get_active_epoch(state_.key.get_record()).members.size();
+  if (std::exchange(route_member_count_, member_count) != member_count || is_new_epoch)
+    state_machine_.handle_route_change();
 }
 
 void Replica::finish_reconfiguration() {
@@ -89,6 +95,7 @@ void Replica::stop_leading() {
   // Whatever has silenced this leader may do so again.
   if (const MonotonicTime now = context.get_monotonic_time(); is_replaced && state_.last_commit_time)
     context.stall_history.record_delay(now - *state_.last_commit_time - context.options.idle_interval, now);
+  follower_removal_.reset();
   if (std::exchange(leader_, nullptr)->is_serving()) state_machine_.stop_leading();
 }
 
@@ -142,7 +149,8 @@ void Replica::handle_tick() {
     next_maintenance_time_ = now + kMaintenanceInterval;
     run_maintenance();
   }
-  if (reconfiguration_) return schedule_update();
+  if (reconfiguration_ || follower_removal_) schedule_update();
+  if (reconfiguration_) return;
   if (is_leader_suspected && has_role() && (is_caught_up() || must_salvage()))
     return start_reconfiguration(ReconfigurationCause::kLeaderSuspected);
   if (leader_ && now >= next_planned_change_time_) check_leadership();
@@ -188,6 +196,8 @@ void Replica::check_leadership() {
     state_.context.control_rpc.notify(successor->node.address, HandoverRequest{state_.key.get_version()});
   } else if (must_salvage()) {
     start_reconfiguration(ReconfigurationCause::kLossAccepted);
+  } else if (FollowerRemoval::is_possible(state_, *leader_)) {
+    if (!follower_removal_) follower_removal_ = std::make_unique<FollowerRemoval>(state_, *leader_);
   } else if (leader_->has_failed_follower()) {
     start_reconfiguration(ReconfigurationCause::kFollowerFailed);
   } else if (!has_assignee_members(state_.key.get_record()) || leader_->has_displaceable_follower()) {
@@ -213,8 +223,9 @@ bool Replica::must_salvage() const {
 
 bool Replica::is_member_or_proposed() const {
   const PartitionRecord& record = state_.key.get_record();
-  return (follower_.get_epoch() && follower_.get_epoch() >= record.last_claimed_epoch) ||
-         find_member(get_active_epoch(record), state_.get_node_name()) != nullptr ||
+  const EpochRecord& epoch = get_active_epoch(record);
+  return (follower_.get_epoch() > epoch.number && follower_.get_epoch() >= record.last_claimed_epoch) ||
+         find_member(epoch, state_.get_node_name()) != nullptr ||
          record.claimant == state_.context.node.self.incarnation;
 }
 

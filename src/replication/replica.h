@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "replication/failover/failure_detector.h"
+#include "replication/failover/follower_removal.h"
 #include "replication/failover/reconfiguration.h"
 #include "replication/follower.h"
 #include "replication/log/commit_mark_writer.h"
@@ -81,12 +82,14 @@ class Replica final : public ReplicatedLog {
   CatchUp catch_up_;
   CommitMarkWriter commit_mark_writer_{state_};
   FailureDetector failure_detector_;
-  std::unique_ptr<Leader> leader_;  // Of an activated epoch.
+  std::unique_ptr<Leader> leader_;                     // Of an activated epoch.
+  std::unique_ptr<FollowerRemoval> follower_removal_;  // Only while `leader_` is set.
   std::unique_ptr<Reconfiguration> reconfiguration_;
   std::unique_ptr<PeerProbe> removal_probe_;
   std::optional<Error> data_loss_;
   std::optional<Error> last_attempt_error_;  // Of a reconfiguration since the active epoch began.
   Epoch route_epoch_;
+  size_t route_member_count_ = 0;
   bool is_update_scheduled_ = false;
   bool is_reading_ = false;
   MonotonicTime activation_deadline_ = MonotonicTime::max();  // Of the epoch that `follower_` last joined.

@@ -1,5 +1,6 @@
 #include "replication/replica_state.h"
 
+#include <limits>
 #include <utility>
 
 #include "core/logging.h"
@@ -92,11 +93,20 @@ void PartitionKey::read_key(Task on_done) {
 void PartitionKey::compare_and_swap(const PartitionRecord& record, Task on_done) {
   metadata_.commit_transaction(
       {{{key_, version_.revision}}, {{key_, serialize_versioned(record)}}},
-      scope_.bind([this, record, on_done = std::move(on_done)](const Result<std::optional<Revision>>& revision) {
-        if (!revision || !*revision) return read_key(on_done);
-        adopt_version({version_.cluster, **revision, record});
-        on_done();
+      scope_.bind([this, record, expected_revision = version_.revision,
+                   on_done = std::move(on_done)](const Result<std::optional<Revision>>& revision) {
+        if (revision && *revision) adopt_version({version_.cluster, **revision, record});
+        // Any later value shows the outcome. The loser of a race for a claim usually has it from the winner's fence.
+        version_.revision > expected_revision ? on_done() : read_key(on_done);
       }));
+}
+
+void PartitionKey::test_write(Callback<void> callback) {
+  constexpr Revision kUnreachableRevision{std::numeric_limits<int64_t>::max()};
+  metadata_.commit_transaction({{{key_, kUnreachableRevision}}, {{key_, serialize_versioned(version_.record)}}},
+                               [callback = std::move(callback)](const Result<std::optional<Revision>>& revision) {
+                                 revision ? callback({}) : callback(revision.error());
+                               });
 }
 
 ReplicaState::ReplicaState(ReplicationContext& replication_context, PartitionId partition_id, Task schedule)

@@ -1,6 +1,7 @@
 // The state that the parts of a replica (follower, leader, reconfiguration, catch-up) share.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -123,6 +124,8 @@ class PartitionKey {
   // Writes `record` if the key still has the known revision. When `on_done` runs, the known value shows whether the
   // write succeeded, except that a write that seems to have failed may commit until the key changes.
   void compare_and_swap(const PartitionRecord& record, Task on_done);
+  // Sends a write whose condition cannot hold, so that no watcher is notified. Fails if the store is down or full.
+  void test_write(Callback<void> callback);
 
  private:
   void read_key(Task on_done);
@@ -161,9 +164,13 @@ struct ReplicaState {
   LogIndex durable_index = 0;
   LogIndex catch_up_index = 0;  // Entries through it are committed, and are copied from peers if they are missing.
   std::optional<MonotonicTime> last_commit_time;
-  Duration min_entry_gap{};           // After the last entry that this keeper has created as a leader.
-  Duration peer_disk_delay{};         // Of a commit, by the disk of the fastest peer that has answered.
-  MonotonicTime epoch_adoption_time;  // When this replica learned of the active epoch.
+  Duration min_entry_gap{};              // After the last entry that this keeper has created as a leader.
+  Duration peer_disk_delay{};            // Of a commit, by the disk of the fastest peer that has answered.
+  MonotonicTime epoch_adoption_time;     // When this replica learned of the active epoch.
+  MonotonicTime next_member_check_time;  // See Reconfiguration::refresh_members.
+  Epoch last_abandoned_predecessor;      // See Reconfiguration::has_faster_assignee_returned.
+  // When each assignee was last silent or unavailable in a probe. See Reconfiguration::is_premature_return.
+  std::map<std::string, MonotonicTime> unavailability_times;
 };
 
 }  // namespace storylog

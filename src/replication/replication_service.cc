@@ -47,14 +47,20 @@ class ReplicationService::Implementation final : private LocalRequestHandler {
     register_handlers(node.server);
     reachability_.emplace(context_, [this] { return list_peers(); });
     assignments_.emplace(node.runtime, node.metadata, make_assignment_prefix(node.self.name),
-                         [this](const PartitionRecord* previous, const PartitionRecord* current) {
-                           // A removed replica stays removed until refresh_node_status sees room for its log.
-                           const bool needs_replica =
-                               current != nullptr && (previous == nullptr || !context_.must_remove_replicas);
-                           Replica* replica = needs_replica ? &get_replica(current->id) : find_replica(previous->id);
-                           if (replica != nullptr) replica->get_state().key.invalidate_version();
-                         });
+                         std::bind_front(&Implementation::handle_assignment_change, this));
     tick_timer_.emplace(node.runtime, FailureDetector::kCheckInterval, [this] { handle_tick(); });
+  }
+
+  void handle_assignment_change(const PartitionRecord* previous, const PartitionRecord* current) {
+    // A removed replica stays removed until refresh_node_status sees room for its log.
+    const bool needs_replica = current != nullptr && (previous == nullptr || !context_.must_remove_replicas);
+    Replica* replica = needs_replica ? &get_replica(current->id) : find_replica(previous->id);
+    if (replica == nullptr) return;
+    PartitionKey& key = replica->get_state().key;
+    if (previous == nullptr || current == nullptr) return key.invalidate_version();
+    // The balancer writes the record and its assignments in one transaction, and for most partitions when a zone fails.
+    const std::string assignment_key = make_assignment_key(context_.node.self.name, current->id);
+    key.adopt_version({context_.node.cluster, assignments_->get_stored_record(assignment_key).revision, *current});
   }
 
   void check_wal(const HealthChecks::ProblemsCallback& callback) {

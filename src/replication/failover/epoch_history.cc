@@ -26,6 +26,14 @@ void prune_epochs(PartitionRecord& record) {
                   [&](const EpochMember& member) { return !names.insert(member.node.name).second; });
 }
 
+void remove_active_member(PartitionRecord& record, std::string_view node_name) {
+  std::vector<EpochMember>& members = record.epochs.back().members;
+  const auto member = std::ranges::find(members, node_name, [](const EpochMember& other) { return other.node.name; });
+  if (member == members.end()) return;
+  if (record.epochs.size() > 1) record.epochs[record.epochs.size() - 2].members.push_back(*member);
+  members.erase(member);
+}
+
 size_t count_needed_epochs(const PartitionRecord& record, LogIndex trim_index) {
   const auto first_whole_epoch =
       std::ranges::lower_bound(record.epochs, std::max(trim_index, record.trim_index), {}, &EpochRecord::base_index);

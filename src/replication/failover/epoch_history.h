@@ -4,12 +4,17 @@
 // committed. While the trim point stands still, epochs can therefore only be shortened, and started less often.
 #pragma once
 
+#include <string_view>
+
 #include "schema/topology.h"
 
 namespace storylog {
 
 // Drops the epochs that end below record.trim_index, and each member that a later epoch names too.
 void prune_epochs(PartitionRecord& record);
+
+// Removes a follower from the active epoch. The previous epoch then names it, because it may hold entries.
+void remove_active_member(PartitionRecord& record, std::string_view node_name);
 
 // Returns the number of epochs that prune_epochs keeps after the log was trimmed to `trim_index`.
 size_t count_needed_epochs(const PartitionRecord& record, LogIndex trim_index);

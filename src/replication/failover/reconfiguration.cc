@@ -55,6 +55,12 @@ bool should_exclude(const NodeEndpoint& node, const ReplicaStatus& status, const
          may_displace_members(state.context.resource_level, std::ranges::any_of(probe.get_peers(), is_normal_member));
 }
 
+const Candidate* find_candidate(const std::vector<Candidate>& candidates, std::string_view node_name) {
+  const auto candidate =
+      std::ranges::find_if(candidates, [&](const Candidate& other) { return other.member.node.name == node_name; });
+  return candidate == candidates.end() ? nullptr : &*candidate;
+}
+
 bool is_urgent(ReconfigurationCause cause) {
   return cause == ReconfigurationCause::kLeaderSuspected || cause == ReconfigurationCause::kHandover;
 }
@@ -154,6 +160,10 @@ void Reconfiguration::advance_steps() {
       !is_transferring()) {
     return cancel_attempt(fmt::format("step {} timed out", get_step_name()));
   }
+  if ((step_ == Step::kCarryOver || step_ == Step::kRecord) && has_faster_assignee_returned()) {
+    state_.last_abandoned_predecessor = get_active_epoch(initial_version_.record).number;
+    return cancel_attempt("an assignee with a faster disk has returned");
+  }
   if (step_ == Step::kProbe && !must_defer_to_peers()) return evaluate_probe();
   if (step_ == Step::kFetch) evaluate_fetch();
   if (step_ == Step::kSalvage) evaluate_salvage();
@@ -161,6 +171,32 @@ void Reconfiguration::advance_steps() {
     enter_step(Step::kRecord);
     record_epoch();
   }
+}
+
+// It ends one attempt per active epoch, so that a keeper that restarts in a loop cannot prevent every activation.
+bool Reconfiguration::has_faster_assignee_returned() {
+  const ReplicationContext& context = state_.context;
+  const PartitionRecord& record = initial_version_.record;
+  const Duration disk_delay = state_.get_unavoidable_disk_delay(epoch_);
+  if (disk_delay <= context.options.failover_timeout ||
+      state_.last_abandoned_predecessor == get_active_epoch(record).number)
+    return false;
+  const auto is_faster = [&](const PeerProbe::Peer& peer) {
+    if (!peer.reply || !context.is_available(peer.reply->status)) return false;
+    const ReplicaStatus& status = peer.reply->status;
+    return 2 * kSyncsPerCommit * std::max(status.peak_sync_duration, status.sync_delay) < disk_delay;
+  };
+  if (return_probe_ && std::ranges::any_of(return_probe_->get_peers(), is_faster)) return true;
+  const MonotonicTime now = context.get_monotonic_time();
+  if ((return_probe_ && !return_probe_->is_finished()) || now < next_return_probe_time_) return false;
+  next_return_probe_time_ = now + context.options.failover_timeout;
+  std::vector<NodeEndpoint> absent_assignees;
+  for (const auto& [node, reply] : probe_.get_peers()) {
+    if (!reply && is_assignee(record, node.name) && node.name != state_.get_node_name())
+      absent_assignees.push_back(node);
+  }
+  return_probe_.emplace(state_, absent_assignees);
+  return false;
 }
 
 // The requests of these steps have timeouts of their own, which exclude slow transfers.
@@ -332,18 +368,56 @@ void Reconfiguration::evaluate_probe() {
   if (!probe_.is_finished() &&
       !(can_proceed && is_urgent(cause_) && context.get_monotonic_time() - step_start_time_ >= grace_period))
     return;
+  record_unavailable_assignees(available);
   const bool needs_two_machines = initial_version_.record.failure_domain == FailureDomain::kMachine;
   if (needs_two_machines && epoch_.members.size() == 1 && available.size() > 1)
     return cancel_attempt(describe_single_keeper_machine(self));
+  if (!expected_quorum.is_reached()) refresh_members();
   if (!can_proceed) return cancel_attempt("too few keepers are reachable");
+  evaluate_members(available);
+}
+
+void Reconfiguration::evaluate_members(const std::vector<Candidate>& available) {
   // Its claim gives a former assignee a role, so it would otherwise fence every epoch and activate none.
   if (!has_eligible_members(initial_version_.record, epoch_)) return cancel_attempt("this keeper is not eligible");
   if (cause_ == ReconfigurationCause::kMembersDiffer &&
       have_same_incarnations(epoch_.members, get_active_epoch(initial_version_.record).members)) {
-    if (!is_assignee(initial_version_.record, self.name)) hand_over_to_assignee(available);
+    if (!is_assignee(initial_version_.record, state_.get_node_name())) hand_over_to_assignee(available);
     return cancel_attempt("the members would not change");
   }
+  if (is_premature_return(available)) return cancel_attempt("the assignee was recently unavailable");
   claim_epoch();
+}
+
+void Reconfiguration::record_unavailable_assignees(const std::vector<Candidate>& available) {
+  const PartitionRecord& record = initial_version_.record;
+  std::erase_if(state_.unavailability_times, [&](const auto& entry) { return !is_assignee(record, entry.first); });
+  for (const NodeEndpoint& assignee : record.assignees) {
+    if (find_candidate(available, assignee.name) == nullptr)
+      state_.unavailability_times[assignee.name] = state_.context.get_monotonic_time();
+  }
+}
+
+// Each commit of two members needs both. An assignee on a starved machine fails every few probes, and each exchange
+// with the standby would fence the partition.
+bool Reconfiguration::is_premature_return(const std::vector<Candidate>& available) const {
+  const PartitionRecord& record = initial_version_.record;
+  const std::vector<EpochMember>& members = get_active_epoch(record).members;
+  if (cause_ != ReconfigurationCause::kMembersDiffer || members.size() != 2 || epoch_.members.size() != 2) return false;
+  const Candidate* standby = find_candidate(available, members.back().node.name);
+  const auto unavailability = state_.unavailability_times.find(epoch_.members.back().node.name);
+  return standby != nullptr && !standby->is_fallback && contains_node(record.standbys, standby->member.node.name) &&
+         is_assignee(record, state_.get_node_name()) && unavailability != state_.unavailability_times.end() &&
+         state_.context.get_monotonic_time() - unavailability->second < state_.context.options.leader_return_delay;
+}
+
+// The leader may have failed before it could announce a FollowerRemoval, after which fewer replies suffice.
+void Reconfiguration::refresh_members() {
+  constexpr Duration kMinInterval = 1s;
+  const MonotonicTime now = state_.context.get_monotonic_time();
+  if (get_active_epoch(initial_version_.record).members.size() < 3 || now < state_.next_member_check_time) return;
+  state_.next_member_check_time = now + kMinInterval;
+  state_.key.invalidate_version();
 }
 
 size_t Reconfiguration::count_untrimmed_epochs() const {

@@ -85,6 +85,14 @@ class Reconfiguration {
   std::optional<std::string> find_obsolescence_cause() const;
   void update_peer_disk_delay();
   void evaluate_probe();
+  // Claims the epoch, unless its selected members are no reason to.
+  void evaluate_members(const std::vector<Candidate>& available);
+  void refresh_members();
+  void record_unavailable_assignees(const std::vector<Candidate>& available);
+  // Returns whether the new epoch would only replace a working standby by an assignee that was recently unavailable.
+  bool is_premature_return(const std::vector<Candidate>& available) const;
+  // Probes the absent assignees while a slow disk delays this attempt.
+  bool has_faster_assignee_returned();
   size_t count_untrimmed_epochs() const;
   bool is_epoch_younger_than(Duration age) const;
   // Removes a new follower of a three-member epoch, unless the admission delay has passed.
@@ -110,6 +118,8 @@ class Reconfiguration {
   const PartitionVersion initial_version_;
   const std::vector<NodeEndpoint> keepers_;
   PeerProbe probe_;
+  std::optional<PeerProbe> return_probe_;
+  MonotonicTime next_return_probe_time_;
   FenceQuorum quorum_;
   std::optional<CommitMark> commit_mark_;  // Set once it has been read, even if there is none.
   AddressTest address_test_ = AddressTest::kNotStarted;

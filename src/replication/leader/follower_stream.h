@@ -30,6 +30,7 @@ class FollowerStream {
 
   // Returns whether the follower should leave the epoch: it restarted, is stopping, or has stalled for seconds.
   bool has_failed() const;
+  bool has_restarted() const { return has_restarted_; }
   // Returns for how long the follower has been able to take over at once, or nullopt if it is not now.
   std::optional<Duration> get_ready_duration() const;
   // Returns whether the leader's sync has stalled for far longer than the follower's syncs take.

@@ -60,8 +60,9 @@ void Leader::append_entry(const LogEntry& entry) {
 
 LogIndex Leader::get_quorum_index() const {
   LogIndex highest = synced_index_;
-  LogIndex second_highest = 0;
+  LogIndex second_highest = exclusion_index_;
   for (const auto& follower : followers_) {
+    if (follower.get() == excluded_follower_) continue;
     second_highest = std::max(second_highest, std::min(highest, follower->get_synced_index()));
     highest = std::max(highest, follower->get_synced_index());
   }
@@ -173,7 +174,8 @@ bool Leader::try_suspend_follower(std::string_view node_name) {
   const auto follower = std::ranges::find_if(followers_, is_named);
   if (follower == followers_.end()) return false;
   const auto can_replace = [&](const auto& other) {
-    return !is_named(other) && other->get_ready_duration() && other->get_resource_level() != ResourceLevel::kExhausted;
+    return !is_named(other) && other.get() != excluded_follower_ && other->get_ready_duration() &&
+           other->get_resource_level() != ResourceLevel::kExhausted;
   };
   const bool is_dispensable = may_displace_followers() && std::ranges::any_of(followers_, can_replace);
   if (is_dispensable) STORYLOG_COVER("replication.follower_suspended");
@@ -182,7 +184,47 @@ bool Leader::try_suspend_follower(std::string_view node_name) {
   return is_dispensable;
 }
 
-bool Leader::has_failed_follower() const { return std::ranges::any_of(followers_, &FollowerStream::has_failed); }
+const EpochMember* Leader::find_removable_follower() const {
+  if (followers_.size() != 2 || state_.durable_index < epoch_.base_index) return nullptr;
+  for (size_t index = 0; index < followers_.size(); ++index) {
+    const FollowerStream& follower = *followers_[index];
+    const FollowerStream& other = *followers_[1 - index];
+    if ((follower.has_failed() || &follower == excluded_follower_) && !follower.has_restarted() &&
+        &other != excluded_follower_ && !other.has_failed() && other.get_status().durable_index >= epoch_.base_index)
+      return &follower.get_member();
+  }
+  return nullptr;
+}
+
+void Leader::exclude_follower(const EpochMember& member) {
+  STORYLOG_CHECK(&member == find_removable_follower(), "{} is not removable", member.node.name);
+  exclusion_index_ = get_quorum_index();
+  excluded_follower_ = followers_[&followers_.front()->get_member() == &member ? 0 : 1].get();
+}
+
+bool Leader::are_commits_synced_without_excluded_follower() const {
+  const auto is_synced = [this](const auto& follower) {
+    return follower.get() == excluded_follower_ || follower->get_synced_index() >= exclusion_index_;
+  };
+  return excluded_follower_ != nullptr && synced_index_ >= exclusion_index_ &&
+         std::ranges::all_of(followers_, is_synced);
+}
+
+void Leader::apply_follower_removal() {
+  if (excluded_follower_ == nullptr) return;
+  const std::string& name = excluded_follower_->get_member().node.name;
+  if (find_member(get_active_epoch(state_.key.get_record()), name) != nullptr) return;
+  STORYLOG_COVER("replication.follower_removed");
+  STORYLOG_LOG(kInfo, "partition={} continues epoch={} without {}", state_.partition, epoch_.number, name);
+  const int index = followers_.front().get() == std::exchange(excluded_follower_, nullptr) ? 0 : 1;
+  followers_.erase(followers_.begin() + index);
+  epoch_.members.erase(epoch_.members.begin() + index + 1);
+  latencies_.remove_member(index + 1);
+}
+
+bool Leader::has_failed_follower() const {
+  return excluded_follower_ != nullptr || std::ranges::any_of(followers_, &FollowerStream::has_failed);
+}
 
 bool Leader::has_working_follower() const { return !std::ranges::all_of(followers_, &FollowerStream::has_failed); }
 

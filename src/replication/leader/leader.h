@@ -52,6 +52,16 @@ class Leader {
   // Returns whether all other members than `node_name` are at ResourceLevel::kNormal.
   bool are_members_normal_except(std::string_view node_name) const;
 
+  // These four serve FollowerRemoval, which states their invariant.
+  // Returns a failed or excluded follower if the two other members work and have the earlier epochs' entries, or null.
+  // One that has restarted needs a new epoch, which admits it again.
+  const EpochMember* find_removable_follower() const;
+  // Permanently stops counting the follower's acknowledgements. It still receives entries, and counts as failed.
+  void exclude_follower(const EpochMember& member);
+  bool are_commits_synced_without_excluded_follower() const;
+  // Stops replicating to the excluded follower if the partition's record no longer has it as a member.
+  void apply_follower_removal();
+
   bool has_failed_follower() const;
   bool has_working_follower() const;
   // Returns whether an exhausted follower should leave, provided that another keeper can be the second member.
@@ -77,12 +87,14 @@ class Leader {
   bool is_degraded(const ReplicaStatus& status) const;
 
   ReplicaState& state_;
-  const EpochRecord epoch_;
+  EpochRecord epoch_;
   StateMachine* state_machine_ = nullptr;
   LogIndex log_end_;
   LogIndex synced_index_;
   Timestamp clock_;
   std::vector<std::unique_ptr<FollowerStream>> followers_;
+  const FollowerStream* excluded_follower_ = nullptr;
+  LogIndex exclusion_index_ = 0;  // The quorum index at the time of the exclusion.
   EntryPacer pacer_;
   MemberLatencies latencies_;
   bool is_check_posted_ = false;

@@ -14,6 +14,12 @@ MemberLatencies::MemberLatencies(size_t member_count, Duration min_slow_latency,
   STORYLOG_CHECK(member_count >= 2, "member_count={}", member_count);
 }
 
+void MemberLatencies::remove_member(size_t member_index) {
+  STORYLOG_CHECK(member_index > 0 && member_index < members_.size() && members_.size() > 2,
+                 "member_index={} member_count={}", member_index, members_.size());
+  members_.erase(members_.begin() + static_cast<ptrdiff_t>(member_index));
+}
+
 void MemberLatencies::record_entry(LogIndex index, MonotonicTime now) {
   for (Member& member : members_) {
     if (member.timed_index != 0) continue;

@@ -19,6 +19,9 @@ class MemberLatencies {
   // No latency below `min_slow_latency` is slow.
   MemberLatencies(size_t member_count, Duration min_slow_latency, MonotonicTime now);
 
+  // Later members move to the next lower index.
+  void remove_member(size_t member_index);
+
   void record_entry(LogIndex index, MonotonicTime now);
   void record_sync(size_t member_index, LogIndex synced_index, MonotonicTime now);
   // Updates the results below. Call it several times a second. `peer_latency` is the highest get_follower_latency of

@@ -106,6 +106,23 @@ TEST_F(FailoverTest, UsesStandbyWhenOneAssigneeIsLeft) {
   EXPECT_NE(find_member(get_active_epoch(get_record()), get_name(3)), nullptr);
 }
 
+TEST_F(FailoverTest, KeepsTheStandbyWhileTheOnlyOtherAssigneeStallsRepeatedly) {
+  get_machine(2).cut_power();
+  simulator_.run_for(3s);
+  const auto stall_assignee = [&] {
+    get_process(1).pause();
+    const Duration freeze = measure_freeze(450ms);
+    get_process(1).resume();
+    return std::max(freeze, measure_freeze(500ms));
+  };
+  stall_assignee();
+  const Epoch epoch = get_record().last_claimed_epoch;
+  for (int round = 0; round < 20; ++round) EXPECT_LT(stall_assignee(), kMaxPlannedFreeze);
+  EXPECT_EQ(get_record().last_claimed_epoch, epoch);
+  simulator_.run_for(2 * options_.leader_return_delay);
+  EXPECT_NE(find_member(get_active_epoch(get_record()), get_name(1)), nullptr);
+}
+
 TEST_F(FailoverTest, RecoversFromPowerLossOnEveryKeeper) {
   for (size_t index = 0; index < kKeeperCount; ++index) get_machine(index).cut_power();
   for (size_t index = 0; index < kKeeperCount; ++index) start_keeper(index);

@@ -8,6 +8,8 @@ class RandomFaultsTest : public PartitionFixture, public testing::WithParamInter
  protected:
   RandomFaultsTest() : PartitionFixture(GetParam()) {}
 
+  void run_faults();
+
   void inject_fault(size_t index) {
     SimulatedMachine& machine = get_machine(index);
     SimulatedNetwork& network = simulator_.get_network();
@@ -65,7 +67,7 @@ class RandomFaultsTest : public PartitionFixture, public testing::WithParamInter
   DiskImage disk_image_;
 };
 
-TEST_P(RandomFaultsTest, ReplicasAgreeAndRecover) {
+void RandomFaultsTest::run_faults() {
   simulator_.get_metadata().get_faults() = {
       .error_probability = 0.1, .lost_reply_probability = 0.2, .late_commit_probability = 0.5};
   simulator_.get_network().get_faults().delay_probability = random_.draw_choice({0.0, 0.01});
@@ -90,7 +92,17 @@ TEST_P(RandomFaultsTest, ReplicasAgreeAndRecover) {
   EXPECT_TRUE(wait_until_stable());
 }
 
+// Most failed followers are then removed before the next fault.
+struct FastRemovalFaultsTest : RandomFaultsTest {
+  FastRemovalFaultsTest() { options_.follower_timeout = 100ms; }
+};
+
+TEST_P(RandomFaultsTest, ReplicasAgreeAndRecover) { run_faults(); }
+
+TEST_P(FastRemovalFaultsTest, ReplicasAgreeAndRecover) { run_faults(); }
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomFaultsTest, testing::Range(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, FastRemovalFaultsTest, testing::Range(0, 40));
 
 }  // namespace
 }  // namespace storylog

@@ -25,6 +25,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   ReplicatedLog* get_log() const { return log_; }
   bool is_leading() const { return is_leading_; }
   LogIndex get_applied_index() const { return applied_index_; }
+  const PartitionRoute& get_announced_route() const { return announced_route_; }
   size_t get_skip_count() const { return skip_count_; }
   bool was_readable_at(LogIndex index) const { return readable_indexes_.contains(index); }
 
@@ -87,7 +88,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   }
 
   EntryContent make_loss_content() const override { return {SharedBytes(std::string("loss"))}; }
-  void handle_route_change() override {}
+  void handle_route_change() override { announced_route_ = log_->get_route(); }
   DiskReserve get_disk_reserve() const override { return disk_reserve_; }
   double get_stolen_cpu_share() const override { return stolen_cpu_share_; }
 
@@ -101,6 +102,7 @@ class RecordingKeeper final : public StateMachineHost, public StateMachine {
   size_t skip_count_ = 0;
   double stolen_cpu_share_ = 0;
   DiskReserve disk_reserve_;
+  PartitionRoute announced_route_;
   size_t padding_bytes_per_second_ = 0;
   MonotonicTime last_entry_time_;
   std::set<LogIndex> readable_indexes_;

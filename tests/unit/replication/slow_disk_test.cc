@@ -1,6 +1,4 @@
 // Disks whose syncs take longer than the follower timeout.
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -43,7 +41,7 @@ TEST_P(SlowDiskTest, ReturningKeeperEndsTheDelay) {
   EXPECT_LT(measure_freeze(10s), 500ms);
 }
 
-TEST_P(SlowDiskTest, KnownIssueReturningKeeperEndsAnAttemptOfTheSlowOne) {
+TEST_P(SlowDiskTest, ReturningKeeperEndsAnAttemptOfTheSlowOne) {
   get_machine(3).kill_processes();
   get_machine(GetParam()).get_disk().get_faults().job_latency = {8000ms, 8100ms};
   Duration max_freeze{};
@@ -54,7 +52,7 @@ TEST_P(SlowDiskTest, KnownIssueReturningKeeperEndsAnAttemptOfTheSlowOne) {
     start_keeper(2);
     max_freeze = std::max(max_freeze, measure_freeze(60s));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_freeze, 5s), "max_freeze");
+  EXPECT_LT(max_freeze / 1ms, 5000);
 }
 
 INSTANTIATE_TEST_SUITE_P(Keepers, SlowDiskTest, testing::Values(0, 1));

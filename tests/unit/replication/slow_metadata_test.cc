@@ -1,6 +1,4 @@
 // Failovers while every transaction of the metadata store is slow, but succeeds.
-#include <gtest/gtest-spi.h>
-
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -9,6 +7,11 @@ namespace {
 class SlowMetadataTest : public PartitionFixture {
  protected:
   void set_transaction_delay(Duration delay) { simulator_.get_metadata().get_faults().transaction_delay = delay; }
+
+  uint64_t count_record_reads() {
+    const std::string key = make_partition_key(kPartition);
+    return simulator_.get_metadata().get_traffic().at(key.substr(0, key.find('/'))).read_count;
+  }
 
   bool wait_for_successor() {
     return simulator_.run_until(
@@ -59,13 +62,34 @@ TEST_F(SlowMetadataTest, AFastClaimAndASlowActivationNeedOneEpoch) {
   EXPECT_EQ(get_record().last_claimed_epoch.value, epoch.value + 1);
 }
 
-// See journal/bugs/follower-removal-freezes.md.
+TEST_F(SlowMetadataTest, AssigneesTakeTheBalancersChangeWithoutARead) {
+  simulator_.run_for(1s);
+  const uint64_t read_count = count_record_reads();
+  PartitionRecord record = get_record();
+  record.replaceable_assignees = {get_name(2)};
+  ASSERT_FALSE(get_keeper(2).get_log()->is_replaceable());
+  write_record(record);
+  simulator_.run_for(1s);
+  EXPECT_TRUE(get_keeper(2).get_log()->is_replaceable());
+  EXPECT_EQ(count_record_reads(), read_count);
+}
+
+TEST_F(SlowMetadataTest, TheLoserOfARaceForTheClaimDoesNotReadTheRecord) {
+  simulator_.run_for(1s);
+  set_transaction_delay(100ms);
+  const uint64_t read_count = count_record_reads();
+  get_machine(0).cut_power();
+  ASSERT_TRUE(wait_for_successor());
+  simulator_.run_for(1s);
+  EXPECT_EQ(count_record_reads(), read_count);
+}
+
 TEST_F(SlowMetadataTest, TheRemovalOfASilentFollowerFreezesNothing) {
   set_transaction_delay(400ms);
   get_machine(2).cut_power();
   const Duration freeze = measure_freeze(5s);
   ASSERT_EQ(get_record().epochs.back().members.size(), 2U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(freeze / 1ms, 100), "freeze");
+  EXPECT_LT(freeze / 1ms, 100);
 }
 
 }  // namespace
