@@ -18,4 +18,4 @@ was no later revocation can give `--keep-tokens`, which a gap in the metadata ov
 only one then deletes the story. After the loss of all disks, a restore reads only the backup, which is byte for byte the same in both, so it has the same result. It must return the story in the history
 without the deletion, and therefore returns it in the other. Tokens differ, because revoking one wrongly loses no data. The deletion cannot write to the backup either: that is the operator's copy, which the cluster
 does not know. Where evidence survives, in a node's mirror or an archived registry segment, the recovery applies the deletion.
-`test_story_that_was_deleted_after_the_backup_stays_deleted` is expected to fail.
+`test_replay_reports_a_deletion_or_creation_after_the_backup` is expected to fail.

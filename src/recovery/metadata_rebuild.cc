@@ -11,6 +11,7 @@
 #include "metadata/unknown_time.h"
 #include "recovery/archived_metadata.h"
 #include "recovery/pack_search.h"
+#include "recovery/replaced_time.h"
 #include "recovery/reused_ids.h"
 #include "replication/failover/epoch_file.h"
 #include "replication/failover/membership.h"
@@ -72,7 +73,7 @@ class MetadataRebuild {
       adjustments_.kept_token_count = count_valid_tokens();
       cluster.adjustments = adjustments_;
     }
-    if (!lost_partitions_.empty()) advance_saved_time();
+    if (auto advanced = advance_saved_time(archive); !advanced) return advanced.error();
     adopt_reported_time();
     if (may_be_outdated) pass_future_timestamps();
     // Mirrors lack the copy, and no coordinator has applied a value that they lack.
@@ -288,14 +289,19 @@ class MetadataRebuild {
 
   // Without logs that show how far the cluster time got, it must resume above all that the mirror may lack, or the lost
   // ranges would end too early. The wall clock proves nothing, because the cluster time may have been ahead of it.
-  void advance_saved_time() {
+  Result<void> advance_saved_time(ObjectStore* archive) {
     std::optional<SavedTimeRecord> saved = image_.find_record<SavedTimeRecord>(kSavedTimeKey);
-    if (!saved) return;
+    if (!saved || lost_partitions_.empty()) return {};
+    const Result<Timestamp> replaced_time =
+        archive != nullptr ? find_replaced_time(*archive, input_.cluster.id) : Timestamp();
+    if (!replaced_time) return replaced_time.error();
+    saved->time = std::max(saved->time, *replaced_time);
     const Duration delay = input_.mirror->deferred_delay > 0s ? input_.mirror->deferred_delay : kMaxDeferredDelay;
     const bool is_ahead = saved->time > input_.wall_time;
     const Timestamp time = saved->time + (is_ahead ? kMaxSavedTimeLag : delay + kMaxSaveDelay + kMirrorWriteMargin);
     if (!is_ahead) start_delay_ = std::max<Duration>(time - input_.wall_time, 0s);
     image_.advance_saved_time(time);
+    return {};
   }
 
   // The unknown range ends at the restart, which must be later than the supplied timestamps of every lost story. The

@@ -46,7 +46,8 @@ struct RecoveryOutput {
 //   generation used. One of which no disk remains starts anew, and a coordinator restores its shards with a lost range.
 // - The catalog names the segment files that exist.
 // - If the mirror may lack confirmed changes, the time since it was written is added to the UnknownTimeRecord, and the
-//   deletions in the registries of `archive`, which may be null, are applied. Only that step performs I/O, and blocks.
+//   deletions in the registries of `archive`, which may be null, are applied.
+// It blocks while it reads `archive`.
 Result<RecoveryOutput> rebuild_metadata(RecoveryInput input, ObjectStore* archive);
 
 // Returns an empty record if `mirror` has no readable one.

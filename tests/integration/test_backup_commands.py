@@ -206,6 +206,20 @@ def test_story_that_was_deleted_after_the_backup_returns_and_the_restore_names_i
     cluster.run_client_command("story", "delete", "c/s")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bugs/undecidable-storage-faults.md")
+@pytest.mark.parametrize(("path", "error"), [("c/deleted", storylog.ExpiredError), ("c/newer", storylog.DataLossError)])
+def test_replay_reports_a_deletion_or_creation_after_the_backup(start_cluster, tmp_path, path, error):
+    cluster, location = start_with_location(start_cluster, tmp_path)
+    archive_events(cluster, "c/deleted", 1)
+    name = location.create_backup()
+    cluster.run_client_command("story", "delete", "c/deleted")
+    cluster.run_client_command("append", "c/newer", "lost")
+    location.restore_cluster(cluster, name)
+    cluster.run_client_command("append", "c/newer", "restored")
+    with storylog.connect(cluster.endpoint, timeout=60) as client, pytest.raises(error):
+        client.story(path).replay(skip_lost=path == "c/deleted")
+
+
 def test_loss_of_the_newest_object_with_its_summary_is_found_by_etcd_and_not_vouched_for_without(
     start_cluster, tmp_path
 ):

@@ -9,6 +9,7 @@
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/object_transfer.h"
+#include "recovery/replaced_time.h"
 #include "storage/object_keys.h"
 
 namespace storylog {
@@ -156,6 +157,16 @@ class Restore {
     if (!checked) return checked.error();
     std::ranges::sort(keys);
     return keys;
+  }
+
+  // Returns the damaged keys that forbid the replacement of `archive`. If there are none, it records the archive's
+  // time.
+  Result<std::vector<std::string>> prepare_replacement(ObjectStore& archive) {
+    Result<std::vector<std::string>> keys =
+        options_.allows_damage ? std::vector<std::string>() : list_damaged_keys(archive);
+    if (!keys || !keys->empty()) return keys;
+    const Result<void> recorded = record_replaced_time(archive, backup_.manifest.cluster);
+    return recorded ? keys : recorded.error();
   }
 
   // The archive may have regained what it had lost when the backup was made. Records the files that must therefore
@@ -341,9 +352,9 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
   if (!losses) return losses.error();
   if (!losses->empty()) return RestoredBackup{.replaced_losses = std::move(*losses), .is_unchanged = true};
 
-  if (*state == DestinationState::kArchive && !options.allows_damage) {
+  if (*state == DestinationState::kArchive) {
     const auto archive = create_partitioned_object_store(std::move(*members), backup.manifest.cluster);
-    Result<std::vector<std::string>> damaged_keys = restore.list_damaged_keys(*archive);
+    Result<std::vector<std::string>> damaged_keys = restore.prepare_replacement(*archive);
     if (!damaged_keys) return damaged_keys.error();
     if (!damaged_keys->empty()) return RestoredBackup{.damaged_keys = std::move(*damaged_keys), .is_unchanged = true};
     members = create_members(destination, runtime);

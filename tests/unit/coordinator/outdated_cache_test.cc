@@ -1,4 +1,6 @@
 // A coordinator that cannot reach the metadata store.
+#include <gtest/gtest-spi.h>
+
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
 #include "schema/clock_messages.h"
@@ -569,6 +571,8 @@ TEST_F(OutdatedCacheTest, ClientReadsExpiredEventOnlyWhileItIsCutOff) {
   const Timestamp start_time = simulator_.get_time();
   expect_operation_ids(kStory, {"first"});
   EXPECT_LT(simulator_.get_time() - start_time, 100ms);
+  // A known issue; see journal/bugs/outdated-story-cache.md.
+  EXPECT_NONFATAL_FAILURE(expect_operation_ids(kStory, {}), "first");
 
   heal_link("client-of-0-1", coordinator_names_[0]);
   simulator_.get_metadata().get_faults().latency = {30ms, 30ms};

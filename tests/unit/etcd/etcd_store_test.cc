@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <csignal>
 
@@ -166,6 +167,16 @@ TEST_F(EtcdTest, GuardedReadsTakeNoRevision) {
   EXPECT_EQ(get_key("key").value().value, "value");
   EXPECT_TRUE(wait_for_value<KeyLookups>([&](auto callback) { store->get_keys({"key"}, callback); }).at(0));
   EXPECT_EQ(list_keys("key").revision, revision);
+}
+
+// See journal/bugs/undecidable-storage-faults.md. The node has read a write that this etcd lacks, but none of its own.
+TEST_F(EtcdTest, KnownIssueGuardRefusesASnapshotThatLacksAnotherNodesWrite) {
+  start_members(1);
+  const Revision revision = write_keys({{"cluster", "id"}, {"witness", ""}});
+  write_keys({{"key", "written after the rollback"}});
+  store->set_guard(
+      {"cluster", "id", "witness", "rolled_back", {.written = revision, .observed = {revision.value + 1}}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(get_key("key")), "get_key");
 }
 
 TEST_F(EtcdTest, PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision) {

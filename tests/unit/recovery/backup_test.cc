@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <filesystem>
 #include <fstream>
@@ -244,9 +245,28 @@ TEST_F(MixedHistoryTest, SegmentsOfTheLiveHistoryAreUsedAlthoughTheMirrorLacksTh
   expect_story(story_, extents);
 }
 
-// The fault model's limit: an abandoned segment that seems newer than the mirror has the same bytes as a live one.
+// An abandoned segment that seems newer than the mirror has the same bytes as a live one.
 TEST_F(MixedHistoryTest, AbandonedEventsReturnIfTheClocksWereSetBackBelowThem) {
   expect_story(story_, {first_, store_segment(story_, 10, 45)});
+}
+
+// See journal/bugs/undecidable-storage-faults.md.
+TEST_F(MixedHistoryTest, KnownIssueAbandonedEventsDoNotReturnAlthoughTheClocksWereSetBack) {
+  store_segment(story_, 10, 45);
+  const std::vector<Extent> extents = restore_backup().get_catalog_version(story_.id).record->extents;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(extents, ElementsAre(first_)), "extents");
+}
+
+// The retention was removed and the segment given up after the mirror's time.
+TEST_F(MixedHistoryTest, KnownIssueIdThatWasStoredAgainAfterAnAcceptedLossExpiresNothing) {
+  StoryRecord record = image_.find_record<StoryRecord>(make_story_key(story_.path)).value();
+  record.retention = 95s;
+  image_.put_record(make_story_key(story_.path), record);
+  store_segment(story_, 10, 120);
+  store_segment(story_, 120, 130, false, {}, /*id_number=*/10);
+  const Timestamp expired_through =
+      restore_backup().find_record<StoryRecord>(make_story_key(story_.path)).value().expired_through;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(expired_through, make_time(10)), "expired_through");
 }
 
 TEST_F(BackupTest, ArchiveThatIsRestoredDuringThePassDoesNotMixWithItsPredecessor) {
@@ -602,6 +622,19 @@ TEST_F(BackupRestoreTest, ReplacementRepairsAndDeletesObjectsOfTheSameClusterOnl
               FailsWith(ErrorCode::kInvalidArgument, "another cluster"));
   EXPECT_EQ(try_restore(older_, {.replaces_archive = true})->copied_object_count, 1);
   EXPECT_EQ(read_destination(), older_objects_);
+}
+
+TEST_F(BackupRestoreTest, RecoveryResumesAboveTheTimeOfEachReplacedArchive) {
+  store_snapshot({0, {1000}}, 5000);
+  ASSERT_TRUE(try_restore(make_backup().backup));
+  for (const Backup* backup : {&newer_, &older_}) {
+    ASSERT_TRUE(try_restore(*backup, {.replaces_archive = true})->is_finished);
+    const std::unique_ptr<ObjectStore> archive = *create_archive_store(destination_, runtime_, {});
+    RecoveryInput input{.cluster = {.id = {1}, .pending_recovery = RecoveryId{9}}, .mirror = *load_mirror(*archive)};
+    MetadataImage restored(rebuild_metadata(std::move(input), archive.get())->values);
+    EXPECT_GT(restored.get_saved_time().time, make_time(5000));
+    EXPECT_EQ(restored.find_record<UnknownTimeRecord>(kUnknownTimeKey).value().ranges.at(0).start, make_time(97));
+  }
 }
 
 TEST_F(BackupRestoreTest, ArchiveOfANewDeploymentIsReplacedOnRequest) {

@@ -1,4 +1,6 @@
 
+#include <gtest/gtest-spi.h>
+
 #include "simulator/log_damage.h"
 #include "unit/replication/partition_fixture.h"
 
@@ -118,6 +120,14 @@ class LogRollbackTest : public PartitionFixture {
     simulator_.run_for(5s);
   }
 };
+
+// See journal/bugs/log-end-evidence.md.
+TEST_F(LogRollbackTest, KnownIssueRollbackOfAllBlockDevicesWithinTheCommitMarkIsDataLoss) {
+  roll_back_disks(3, 1s);
+  const bool reports_loss =
+      std::ranges::any_of(assignees_, [&](size_t index) { return !get_keeper(index).get_log()->check_readable(); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reports_loss), "reports_loss");
+}
 
 TEST_F(LogRollbackTest, RollbackOfAllDisksBeyondTheCommitMarkIsDataLoss) {
   roll_back_disks(3, 11s);

@@ -1,0 +1,17 @@
+// `backup restore --replace` deletes the only evidence of how far the cluster's time got after the backup. It therefore
+// leaves that time in an object that no backup has, and a recovery resumes above it. Both functions block.
+#pragma once
+
+#include "core/identifiers.h"
+#include "storage/object_store.h"
+#include "storylog/timestamp.h"
+
+namespace storylog {
+
+// Records the saved time of the archive's mirror. Does nothing if that is missing or damaged.
+Result<void> record_replaced_time(ObjectStore& archive, ClusterId cluster);
+
+// Returns the highest recorded time, or zero.
+Result<Timestamp> find_replaced_time(ObjectStore& archive, ClusterId cluster);
+
+}  // namespace storylog
