@@ -14,6 +14,20 @@ key, so the mirror has it within about 100 ms.
 
 **Test.** `PackArchiveTest.BackupThatOverlapsAnAcceptedLossLacksTheGivenUpPack`.
 
-**Remains.** Still open: the archive's `metadata/` takes no writes from before the acceptance, while packs do, and the given-up pack is
-copied back, has intact blocks, or is in an earlier backup. A restore then has both events. Comparing ids would read the whole story. A fix
-needs the `abandonment_count` in each pack, or an acceptance that waits for the archive's mirror.
+## The same with a lagging mirror
+
+**Found by** reading. If the archive's `metadata/` took no writes while packs did, the mirror still named the given-up pack. Once that was copied back, a restore had it beside the pack with the retry.
+
+| Option | Result |
+|---|---|
+| Put `abandonment_count` in each pack | A restore learns that something was given up, but not what. It would have to compare all ids of the story |
+| The command waits for the mirror after its update | Spools retry as soon as the ids are free. And a repetition cannot tell that it must wait, so every later command would need the archive |
+| **No pack is built until the mirror has the story's losses** | Chosen. A pack is planned from the current record, which has every loss that precedes its events |
+| **The command gives up no archive object unless the mirror is current** | Chosen too, because a single merger uploads shared objects without a record |
+
+**Cost.** The command fails for an archive object while the archive is full or its mirror lags. After a loss, and after each restart of the owner, that story's first pack waits for the mirror: up to a minute with the defaults (calculated).
+
+**Tests.** `LossWithStalledMirror.GivesUpNoArchiveObject` and `RetryIsArchivedOnlyOnceTheMirrorHasTheLoss`. They replace `PackArchiveTest.KnownIssueRestoreOmitsAGivenUpPackThatTheMirrorStillNames`, whose hand-built archive
+was that of a story without any loss, and which a cluster no longer produces.
+
+**Remains,** by reading and without a test: a mirror that stops in the milliseconds between the command's check and its update, in a cluster whose mergers upload shared objects at the time, or a mirror that later loses the change.

@@ -11,8 +11,23 @@ The same round runs before the update, so a node that is already unreachable mak
 
 **Cost.** The operator must start or remove a dead merger or coordinator first. Each story with a loss takes two requests to each of those nodes.
 
-**What remains.** A node that is cut off between the two rounds has the old record until a repetition succeeds; the lease limits what it serves. A removed node that still runs gets no notice.
-A keeper that is cut off from its leader can serve the given-up events that it has not trimmed.
-
 **Tests.** `CachedLossTest.NoMergerServesAnObjectThatWasCopiedBackAfterAnAcceptedLoss`, `NoCoordinatorSuppliesARecordFromBeforeAnAcceptedLoss` and `ARemovedMergerNeedNotTakeNotice`.
 The first two replace expected failures. The other cases of `CachedLossTest` now cut the merger off right after the catalog's update, since an earlier cut prevents it.
+
+## A merger that is cut off between the two rounds
+
+It kept the old record until a repetition succeeded, and returned the given-up events if their object was readable again.
+
+**Fix.** The first round is now the prepare phase of a two-phase commit. A merger that has answered it serves the story, and confirms its duplicates, only from a record that it has just read from etcd.
+That ends once it has a record with the loss, from etcd or a coordinator, or has read one a minute later.
+
+**Cost.** If etcd fails within a minute of a command that found a loss but gave up nothing, that story's merged events are unavailable until etcd returns. A new field of `RefreshCatalogRecordRequest`, which 0.5.0 ignores.
+
+**Tests.** `CachedLossTest.MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack` and `MergerNeedsNoMetadataStoreAMinuteAfterACommandThatGaveUpNothing`.
+
+## What remains
+
+- A removed merger that still runs, and has been cut off since before the command, receives the same messages as in an outage of etcd and the coordinators, in which it must answer. Waiting for it instead would let one destroyed machine
+  block the command forever, and `node remove --lost` is the operator's statement that it is gone. No fix is possible. `KnownIssueRemovedMergerServesNoObjectThatWasCopiedBack` is an expected failure.
+- A cut-off keeper can serve given-up events that it has not trimmed. A round to all keepers would fix that, and make the command depend on each of them. It was not built.
+- The pending state is in memory. A merger that restarts during its cut can take the old record from a coordinator that was cut off between the rounds too. And a command that is paused for a minute between its first round and its update outlasts that state.

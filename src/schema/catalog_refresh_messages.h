@@ -13,8 +13,9 @@ struct RefreshCatalogRecordRequest {
   using Reply = EmptyReply;
 
   StoryId story;
+  bool precedes_loss = false;  // The sender is about to make that change. Release 0.5.0 ignores it.
 
-  STORYLOG_FIELDS((1, story))
+  STORYLOG_FIELDS((1, story), (2, precedes_loss))
 };
 
 }  // namespace storylog

@@ -105,10 +105,12 @@ void IdService::read_confirmed_ids(const IdSearch& search, MonotonicTime deadlin
     if (!result || result->records.empty()) return callback(result);
     // Retries must be answered without etcd and the coordinators too, so a failed validation only delays them.
     const auto repeat_read = [=, this](bool /*is_record_recent*/) {
+      if (auto known = losses_.check_no_pending_loss(story); !known) return callback(known.error());
       attempt_read(search, Freshness::kCached, deadline, callback);
     };
     losses_.confirm_record(story, [=, this](bool is_confirmed) {
-      is_confirmed ? repeat_read(true) : record_validator_.validate_record(story, repeat_read);
+      if (is_confirmed) return attempt_read(search, Freshness::kCached, deadline, callback);
+      record_validator_.validate_record(story, repeat_read);
     });
   });
 }

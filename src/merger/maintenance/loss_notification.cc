@@ -12,8 +12,8 @@ namespace {
 
 constexpr Duration kNotificationTimeout = 3s;
 
-void notify_nodes(Tiers& tiers, StoryId story, Revision revision, const std::vector<RegisteredNode>& nodes,
-                  const Callback<void>& callback) {
+void notify_nodes(Tiers& tiers, const RefreshCatalogRecordRequest& refresh, Revision revision,
+                  const std::vector<RegisteredNode>& nodes, const Callback<void>& callback) {
   const auto failures = std::make_shared<std::vector<std::string>>();
   const auto notify_node = [=, &tiers](size_t index, const Task& on_done) {
     const NodeRecord& node = nodes[index].record;
@@ -22,8 +22,7 @@ void notify_nodes(Tiers& tiers, StoryId story, Revision revision, const std::vec
       on_done();
     };
     RpcClient& client = tiers.get_rpc_client();
-    if (node.role == NodeRole::kMerger)
-      return client.call(node.address, RefreshCatalogRecordRequest{story}, kNotificationTimeout, on_reply);
+    if (node.role == NodeRole::kMerger) return client.call(node.address, refresh, kNotificationTimeout, on_reply);
     const WaitForMirrorRequest request{revision, /*is_urgent=*/true, node.incarnation};
     client.call(node.address, request, kNotificationTimeout, on_reply);
   };
@@ -35,6 +34,24 @@ void notify_nodes(Tiers& tiers, StoryId story, Revision revision, const std::vec
                         "the command",
                         fmt::join(*failures, ", ")));
   });
+}
+
+void poll_archive_mirror(Tiers& tiers, MirrorPosition position, MonotonicTime deadline,
+                         const Callback<void>& callback) {
+  constexpr Duration kPollInterval = 100ms;
+  const auto on_listed = [=, &tiers](const Result<MirrorPosition>& mirrored) {
+    if (mirrored && *mirrored >= position) return callback({});
+    if (tiers.get_monotonic_time() < deadline) {
+      tiers.session.schedule_task(kPollInterval,
+                                  [=, &tiers] { poll_archive_mirror(tiers, position, deadline, callback); });
+      return;
+    }
+    callback(make_error(ErrorCode::kUnavailable,
+                        "no archive object is given up while the archive's copy of the metadata is not current ({}); "
+                        "`storylog status` names the cause",
+                        mirrored ? fmt::format("it lacks revision={}", position.revision) : mirrored.error().message));
+  };
+  tiers.archive.run_maintenance_job<MirrorPosition>(find_gapless_position, on_listed);
 }
 
 void trim_open_shard(Session& session, const ShardDescriptor& shard, const StoryWatermark& watermark,
@@ -56,7 +73,7 @@ void trim_open_shard(Session& session, const ShardDescriptor& shard, const Story
 
 }  // namespace
 
-void notify_registered_nodes(Tiers& tiers, LossMonitor& losses, StoryId story,
+void notify_registered_nodes(Tiers& tiers, LossMonitor& losses, const RefreshCatalogRecordRequest& request,
                              const Callback<std::vector<RegisteredNode>>& callback) {
   const auto on_listed = [=, &tiers](Revision revision, const Result<KeyListing>& listing) {
     if (!listing) return callback(listing.error());
@@ -68,13 +85,21 @@ void notify_registered_nodes(Tiers& tiers, LossMonitor& losses, StoryId story,
     }
     std::vector<RegisteredNode> mergers = nodes;
     std::erase_if(mergers, [](const RegisteredNode& node) { return node.record.role != NodeRole::kMerger; });
-    notify_nodes(tiers, story, revision, nodes, [mergers, callback](const Result<void>& notified) {
+    notify_nodes(tiers, request, revision, nodes, [mergers, callback](const Result<void>& notified) {
       notified ? callback(mergers) : callback(notified.error());
     });
   };
   losses.revoke_leases([=, &tiers](const Result<Revision>& revision) {
     if (!revision) return callback(revision.error());
     tiers.metadata.list_keys(std::string(kNodePrefix), std::bind_front(on_listed, *revision));
+  });
+}
+
+void require_current_archive_mirror(Tiers& tiers, const Callback<void>& callback) {
+  read_record<ClusterRecord>(tiers.metadata, kClusterKey, [&tiers, callback](const auto& stored) {
+    if (!stored) return callback(stored.error());
+    const MirrorPosition position{stored->record.value_or(ClusterRecord()).recoveries.size(), stored->revision};
+    poll_archive_mirror(tiers, position, tiers.get_monotonic_time() + kNotificationTimeout, callback);
   });
 }
 

@@ -297,9 +297,10 @@ void LostSegmentService::confirm_loss(const SearchPointer& search) {
                    "a segment of story {} was found lost at {}, after the request to accept losses; repeat the command",
                    request.story, detected_at));
   }
-  notify_registered_nodes(tiers_, losses_, request.story, [this, search](Result<std::vector<RegisteredNode>> mergers) {
+  const RefreshCatalogRecordRequest refresh{.story = request.story, .precedes_loss = true};
+  notify_registered_nodes(tiers_, losses_, refresh, [this, search](Result<std::vector<RegisteredNode>> mergers) {
     if (!mergers) return search->responder.send_error(mergers.error());
-    if (std::ranges::all_of(search->lost_extents, &Extent::is_archived)) return announce_loss(search);
+    if (std::ranges::all_of(search->lost_extents, &Extent::is_archived)) return check_archive_mirror(search);
     // A disk that counted as removed may return. A merger that has just got a new disk is the likeliest to.
     std::ranges::sort(*mergers, std::greater(), &RegisteredNode::revision);
     for (const auto& [merger, revision] : *mergers) {
@@ -310,7 +311,15 @@ void LostSegmentService::confirm_loss(const SearchPointer& search) {
       if (search->merger_conditions.size() < kMaxComparedMergerCount)
         search->merger_conditions.push_back({make_node_key(merger.name), revision});
     }
-    announce_loss(search);
+    check_archive_mirror(search);
+  });
+}
+
+// A restore from a mirror without the loss would have a given-up object beside the retries of its events.
+void LostSegmentService::check_archive_mirror(const SearchPointer& search) {
+  if (std::ranges::none_of(search->lost_extents, &Extent::is_archived)) return announce_loss(search);
+  require_current_archive_mirror(tiers_, [this, search](const Result<void>& current) {
+    current ? announce_loss(search) : search->responder.send_error(current.error());
   });
 }
 
@@ -360,7 +369,7 @@ void LostSegmentService::publish_record(const SearchPointer& search, const Catal
       trimmed ? search->responder.send_reply({}) : search->responder.send_error(trimmed.error());
     });
   };
-  notify_registered_nodes(tiers_, losses_, story, on_notified);
+  notify_registered_nodes(tiers_, losses_, {.story = story}, on_notified);
 }
 
 }  // namespace storylog

@@ -36,6 +36,7 @@ class LostSegmentService {
   Timestamp record_detection(const Search& search);
   // Gives up nothing unless every node that must take notice answers beforehand.
   void confirm_loss(const SearchPointer& search);
+  void check_archive_mirror(const SearchPointer& search);
   void announce_loss(const SearchPointer& search);
   void update_catalog(const SearchPointer& search);
   // Replies once no node answers from a state before `record`.

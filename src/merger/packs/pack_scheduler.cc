@@ -216,8 +216,24 @@ void PackScheduler::finish_load(StoryId id, Lane lane, const Result<void>& statu
   if (status) start_loads();
 }
 
+void PackScheduler::wait_for_mirror(StoryId id, uint64_t abandonment_count) {
+  Story& story = stories_.at(id);
+  if (std::exchange(story.is_awaiting_mirror, true)) return;
+  ++story.reference_count;
+  tiers_.mirror_barrier.wait_until_mirrored([this, id, abandonment_count] {
+    mirrored_abandonment_counts_[id] = abandonment_count;
+    stories_.at(id).is_awaiting_mirror = false;
+    schedule_review(id, tiers_.get_monotonic_time());
+    release_story(id);
+  });
+}
+
 void PackScheduler::start_builds(const StoryDescriptor& descriptor, const CatalogRecord& record, Lane lane) {
   const StoryId id = descriptor.id;
+  if (record.abandonment_count > 0 && record.abandonment_count > mirrored_abandonment_counts_[id]) {
+    wait_for_mirror(id, record.abandonment_count);
+    return finish_load(id, lane, {});
+  }
   Story& story = stories_.at(id);
   --used_slot_counts_[lane];
   story.is_queued[lane] = false;

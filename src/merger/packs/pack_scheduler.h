@@ -14,6 +14,9 @@ namespace storylog {
 //
 // Invariant: a pack is published only once it is durable, by one compare-and-swap that replaces exactly its unchanged
 // sources. Those are deleted only afterwards, so a reader always finds one of the two.
+//
+// Invariant: no pack is built before the archive's mirror has the story's accepted losses. It may have a retry of a
+// given-up event, and a restore from an older mirror would have both.
 class PackScheduler {
  public:
   explicit PackScheduler(Tiers& tiers);
@@ -31,6 +34,7 @@ class PackScheduler {
     TimeRange urgent_range;
     MonotonicTime retry_at;  // No plan starts earlier.
     std::array<bool, kLaneCount> is_queued{};
+    bool is_awaiting_mirror = false;
     int reference_count = 0;  // Of queue entries, loads and delayed plans.
   };
 
@@ -55,6 +59,7 @@ class PackScheduler {
   void load_story(StoryId id, Lane lane);
   void expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record, Lane lane);
   void finish_load(StoryId id, Lane lane, const Result<void>& status);
+  void wait_for_mirror(StoryId id, uint64_t abandonment_count);
   void start_builds(const StoryDescriptor& descriptor, const CatalogRecord& record, Lane lane);
   NodeRecord choose_builder(const Story& story, const PackPlan& plan) const;
   void finish_build(PackId pack, const Result<BuildPackReply>& reply);
@@ -68,6 +73,7 @@ class PackScheduler {
   std::array<size_t, kLaneCount> used_slot_counts_{};  // By loads and builds.
   std::map<PackId, Build> builds_;
   std::set<StoryId> publishable_stories_;
+  std::map<StoryId, uint64_t> mirrored_abandonment_counts_;  // Only of the stories that have one.
   PackId last_pack_;
   bool is_publishing_ = false;
   MonotonicTime failing_until_;  // Set by a failed request to etcd.

@@ -9,6 +9,7 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kLeaseDuration = 3s;
 constexpr Duration kMaxFetchAge = 2s;  // Without a lease.
 constexpr Duration kRecordReadTimeout = 1s;
+constexpr Duration kMaxLossDelay = 1min;  // From a request that precedes a loss to the catalog's update.
 
 constexpr auto kIgnoreResult = [](const auto& /*result*/) {};
 
@@ -22,7 +23,10 @@ void read_cluster_key(MetadataStore& metadata, const Callback<KeyValue>& callbac
 }  // namespace
 
 LossMonitor::LossMonitor(Tiers& tiers)
-    : tiers_(tiers), poll_timer_(tiers.runtime, kPollInterval, [this] { poll_revision(kIgnoreResult); }) {
+    : tiers_(tiers), poll_timer_(tiers.runtime, kPollInterval, [this] {
+        poll_revision(kIgnoreResult);
+        resolve_overdue_losses();
+      }) {
   tiers.server.register_handler<RefreshCatalogRecordRequest>(std::bind_front(&LossMonitor::refresh_record, this));
   poll_revision(kIgnoreResult);
 }
@@ -32,12 +36,37 @@ void LossMonitor::refresh_record(const RefreshCatalogRecordRequest& request, con
   tiers_.catalog.read_record(request.story, Freshness::kCurrent, [=, this](const Result<CatalogRecordPointer>& record) {
     if (!record) return responder.send_error(record.error());
     if (record_observer_) record_observer_(request.story, **record);
+    if (request.precedes_loss)
+      pending_losses_[request.story] = {(*record)->abandonment_count, get_monotonic_time() + kMaxLossDelay};
     // A scan may have started with the previous record after the last poll.
     if ((*record)->abandonment_count > 0) change_time_ = get_monotonic_time();
     poll_revision([responder](const Result<void>& polled) {
       polled ? responder.send_reply({}) : responder.send_error(polled.error());
     });
   });
+}
+
+void LossMonitor::resolve_overdue_losses() {
+  if (!has_lease()) return;
+  for (const auto& [story, loss] : pending_losses_) {
+    if (get_monotonic_time() < loss.deadline) continue;
+    const auto on_read = [this, story = story, deadline = loss.deadline](const Result<CatalogRecordPointer>& record) {
+      const auto pending = pending_losses_.find(story);
+      if (record && pending != pending_losses_.end() && pending->second.deadline == deadline)
+        pending_losses_.erase(pending);
+    };
+    tiers_.catalog.read_record(story, Freshness::kCurrent, on_read);
+  }
+}
+
+Result<void> LossMonitor::check_no_pending_loss(StoryId story) {
+  const auto pending = pending_losses_.find(story);
+  if (pending == pending_losses_.end()) return {};
+  const CatalogRecordPointer record = tiers_.catalog.find_newest_record(story);
+  if (record && record->abandonment_count > pending->second.abandonment_count) return {};
+  return make_error(ErrorCode::kUnavailable,
+                    "the merger cannot read from etcd whether `story accept-loss` has given up events of story {}",
+                    story);
 }
 
 void LossMonitor::poll_revision(const Callback<void>& callback) {
@@ -72,7 +101,7 @@ void LossMonitor::revoke_leases(const Callback<Revision>& callback) {
 }
 
 bool LossMonitor::is_record_confirmed(StoryId story) {
-  if (!has_lease()) return false;
+  if (!has_lease() || !check_no_pending_loss(story)) return false;
   if (!change_time_) return true;
   const Revision* revision = confirmed_revisions_.find(story);
   return revision != nullptr && *revision == revision_;

@@ -52,7 +52,8 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
   if (losses_.is_record_confirmed(request.story)) return requests_.add_request(request, responder);
   losses_.confirm_record(request.story, [=, this](bool is_confirmed) {
     const bool needs_files = !request.summary && !is_confirmation(request);
-    if (is_confirmed || needs_files) return requests_.add_request(request, responder);
+    if (is_confirmed || (needs_files && losses_.check_no_pending_loss(request.story)))
+      return requests_.add_request(request, responder);
     record_validator_.validate_record(request.story,
                                       std::bind_front(&TierReadService::read_summary, this, request, responder));
   });
@@ -60,6 +61,7 @@ void TierReadService::read_tier(const ReadTierRequest& request, const Responder<
 
 void TierReadService::read_summary(ReadTierRequest request, const Responder<ReadTierReply>& responder,
                                    bool is_record_recent) {
+  if (auto known = losses_.check_no_pending_loss(request.story); !known) return responder.send_error(known.error());
   if (!is_record_recent && is_confirmation(request)) {
     return responder.send_error(
         {ErrorCode::kUnavailable, "the merger cannot read the story's catalog record from etcd or a coordinator"});

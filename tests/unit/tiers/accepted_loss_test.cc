@@ -4,6 +4,7 @@
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_key.h"
 #include "metadata/keys.h"
+#include "recovery/archived_stories.h"
 #include "runtime/periodic_timer.h"
 #include "schema/merger_messages.h"
 #include "schema/protocol/tier_messages.h"
@@ -101,6 +102,64 @@ void AcceptedLoss::erase_abandoned_ranges() {
   CatalogRecord record = *version.record;
   record.abandoned_ranges.clear();
   ASSERT_TRUE(simulator_.get_metadata().commit_transaction(make_catalog_write(story, version, record).transaction));
+}
+
+class LossWithStalledMirror : public AcceptedLoss {
+ protected:
+  LossWithStalledMirror() {
+    start_with_small_packs();
+    archive_ids(2);
+    simulator_.run_for(options_.archive_grace);
+    pack_ = *objects_.find(make_archive_key(get_catalog_record().extents.at(0)));
+    delete_pack(0);
+  }
+
+  void set_hung_pool(const std::string& name) {
+    for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = name;
+  }
+
+  size_t count_archived_events_with_id(const std::string& operation_id) {
+    const Result<ArchiveContent> content = load_archive_content(store_);
+    const auto story = std::ranges::find(content->stories, layout_.story.id,
+                                         [](const ArchivedStory& other) { return other.record.story.id; });
+    size_t event_count = 0;
+    for (const Extent& extent : story->catalog.extents) {
+      if (!extent.file) continue;
+      EXPECT_TRUE(visit_archived_events(store_, layout_.story.id, extent, [&](const EventView& event) {
+        event_count += event.operation_id == operation_id ? 1 : 0;
+      }));
+    }
+    return event_count;
+  }
+
+  std::pair<std::string, std::string> pack_;  // The key and the content of the first id's pack.
+};
+
+TEST_F(LossWithStalledMirror, GivesUpNoArchiveObject) {
+  set_hung_pool("mirror");
+  const Result<void> accepted = accept_loss({pack_.first});
+  ASSERT_FALSE(accepted);
+  EXPECT_THAT(accepted.error().message, HasSubstr("copy of the metadata is not current"));
+  EXPECT_EQ(get_catalog_record().abandonment_count, 0);
+  set_hung_pool("");
+  ASSERT_TRUE(accept_loss({pack_.first}));
+  expect_stored_again(ids_.at(0));
+}
+
+TEST_F(LossWithStalledMirror, RetryIsArchivedOnlyOnceTheMirrorHasTheLoss) {
+  ASSERT_TRUE(wait_for_result<void>([&](auto callback) {
+    accept_story_loss(*session_, kStoryPath, 1min, std::move(callback), {pack_.first});
+    ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().abandonment_count > 0; }));
+    set_hung_pool("mirror");
+  }));
+  objects_.insert(pack_);
+  const AppendResult retry = append_ids({ids_.at(0)}).at(0);
+  ASSERT_TRUE(retry && !retry->duplicate);
+  simulator_.run_for(1min);
+  EXPECT_EQ(count_archived_events_with_id(ids_.at(0)), 1);
+  set_hung_pool("");
+  EXPECT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) > retry->timestamp; }));
+  EXPECT_EQ(count_archived_events_with_id(ids_.at(0)), 1);
 }
 
 TEST_F(AcceptedLoss, FailsWhileNoMergerIsLive) {

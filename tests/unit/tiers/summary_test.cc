@@ -433,6 +433,40 @@ TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoCachedBlocks) {
   EXPECT_TRUE(is_data_loss(request_));
 }
 
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack) {
+  const auto object = *objects_.find(make_archive_key(lost_));
+  miss_accepted_loss();
+  objects_.insert(object);
+  EXPECT_FALSE(read_page(request_));
+  simulator_.run_for(5min);
+  EXPECT_FALSE(read_page(request_));
+}
+
+TEST_F(CachedLossTest, MergerNeedsNoMetadataStoreAMinuteAfterACommandThatGaveUpNothing) {
+  const auto object = *objects_.find(make_archive_key(lost_));
+  cut_links("coordinator-1", SimulatedMetadata::kMachineName);
+  delete_pack();
+  EXPECT_FALSE(accept_loss());
+  objects_.insert(object);
+  EXPECT_TRUE(read_page(request_));
+  simulator_.run_for(70s);
+  cut_off_from_servers(merger_.name);
+  simulator_.run_for(10s);
+  EXPECT_TRUE(read_page(request_));
+}
+
+// See journal/bugs/node-misses-accepted-loss.md.
+TEST_F(CachedLossTest, KnownIssueRemovedMergerServesNoObjectThatWasCopiedBack) {
+  const auto object = *objects_.find(make_archive_key(lost_));
+  cut_off_from_servers(merger_.name);
+  simulator_.run_for(1min);
+  send_request(ChangeNodeRequest{merger_.name, NodeChange::kRemoveLost});
+  delete_pack();
+  ASSERT_TRUE(accept_loss());
+  objects_.insert(object);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(read_page(request_)), "read_page");
+}
+
 TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
   ASSERT_TRUE(read_page(confirmation_));
   miss_accepted_loss();
