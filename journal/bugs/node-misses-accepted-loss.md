@@ -23,7 +23,7 @@ That ends once it has a record with the loss, from etcd or a coordinator, or has
 
 **Cost.** If etcd fails within a minute of a command that found a loss but gave up nothing, that story's merged events are unavailable until etcd returns. A new field of `RefreshCatalogRecordRequest`, which 0.5.0 ignores.
 
-**Tests.** `CachedLossTest.MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack` and `MergerNeedsNoMetadataStoreAMinuteAfterACommandThatGaveUpNothing`.
+**Tests.** `CachedLossTest.MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack`, `MergerThatMissedAnAcceptedLossReportsNoGivenUpId` and `MergerNeedsNoMetadataStoreAMinuteAfterACommandThatGaveUpNothing`.
 
 ## What remains
 

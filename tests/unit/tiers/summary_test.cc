@@ -8,6 +8,7 @@
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
 #include "merger/summary/statistics.h"
+#include "schema/id_messages.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/protocol/tier_messages.h"
 #include "support/summary_oracle.h"
@@ -440,6 +441,21 @@ TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopied
   EXPECT_FALSE(read_page(request_));
   simulator_.run_for(5min);
   EXPECT_FALSE(read_page(request_));
+}
+
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossReportsNoGivenUpId) {
+  const auto event = std::ranges::find_if(events_, [&](const auto& other) { return other.timestamp >= lost_.start; });
+  const TimeRange range{lost_.start, lost_.end};
+  const ReadIdsRequest request{{{layout_.story.id}, {{compute_id_fingerprint(event->operation_id)}}, range, range}};
+  const auto read_ids = [&] {
+    return wait_for_result<IdSearchResult>(
+        [&](auto callback) { session_->get_rpc_client().call(merger_.address, request, 10s, callback); });
+  };
+  ASSERT_EQ(read_ids()->records.size(), 1);
+  const auto object = *objects_.find(make_archive_key(lost_));
+  miss_accepted_loss();
+  objects_.insert(object);
+  EXPECT_FALSE(read_ids());
 }
 
 TEST_F(CachedLossTest, MergerNeedsNoMetadataStoreAMinuteAfterACommandThatGaveUpNothing) {
