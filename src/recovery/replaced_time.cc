@@ -13,11 +13,13 @@ std::string make_key_prefix(ClusterId cluster) { return fmt::format("replaced/{:
 
 }  // namespace
 
-Result<void> record_replaced_time(ObjectStore& archive, ClusterId cluster) {
+Result<void> record_replaced_time(ObjectStore& archive, ClusterId cluster, Timestamp metadata_time) {
   Result<std::optional<MirrorObject>> mirror = load_mirror(archive);
   if (!mirror && mirror.error().code == ErrorCode::kUnavailable) return mirror.error();
   if (!mirror || !*mirror) return {};
-  const Timestamp time = MetadataImage(std::move((*mirror)->values)).get_saved_time().time;
+  MetadataImage image(std::move((*mirror)->values));
+  if (image.get_known_through() <= metadata_time) return {};
+  const Timestamp time = image.get_saved_time().time;
   return archive.put_object(fmt::format("{}{:016x}", make_key_prefix(cluster), get_nanoseconds(time)),
                             "`storylog backup restore` has replaced an archive with this cluster time.\n");
 }

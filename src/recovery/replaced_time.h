@@ -8,8 +8,9 @@
 
 namespace storylog {
 
-// Records the saved time of the archive's mirror. Does nothing if that is missing or damaged.
-Result<void> record_replaced_time(ObjectStore& archive, ClusterId cluster);
+// Records the saved time of the archive's mirror. Does nothing if that is missing, damaged, or no newer than the
+// backup's, which has `metadata_time`.
+Result<void> record_replaced_time(ObjectStore& archive, ClusterId cluster, Timestamp metadata_time);
 
 // Returns the highest recorded time, or zero.
 Result<Timestamp> find_replaced_time(ObjectStore& archive, ClusterId cluster);

@@ -165,7 +165,8 @@ class Restore {
     Result<std::vector<std::string>> keys =
         options_.allows_damage ? std::vector<std::string>() : list_damaged_keys(archive);
     if (!keys || !keys->empty()) return keys;
-    const Result<void> recorded = record_replaced_time(archive, backup_.manifest.cluster);
+    const Result<void> recorded =
+        record_replaced_time(archive, backup_.manifest.cluster, backup_.manifest.metadata_time);
     return recorded ? keys : recorded.error();
   }
 
