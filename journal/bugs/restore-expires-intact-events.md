@@ -17,5 +17,8 @@ compare them with those that no manifest lists.
 
 **Test.** `BackupContentTest.IdThatWasStoredAgainAfterAnAcceptedLossExpiresNothingAndIsNotRepeated`.
 
+The tester's script made `metadata/` read-only before `accept-loss`, which [now refuses](backup-revives-given-up-pack.md#the-same-with-a-lagging-mirror) in that state, so the script ends in its set-up.
+A copy in which the mirror takes the command's writes, and loses them before the restore, passes.
+
 **Remains.** A backup of 0.4.0 or older has no id floor, so there a reused id still counts as an expiry. For packs, see
 [backup-revives-given-up-pack.md](backup-revives-given-up-pack.md).
