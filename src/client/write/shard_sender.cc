@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kMinBackgroundCompressionBytes = kMaxBatchBytes / 2;
 constexpr size_t kMaxInFlightCount = 64;
 constexpr size_t kMaxSmallInFlightCount = 4;
+constexpr size_t kMaxLateInFlightCount = 2;
+// Until a retry succeeds. It is 160 ms of a writer with 200 events of 1 KiB a second.
+constexpr size_t kMaxRetryBytes = 32 * kKiB;
 constexpr size_t kMinLateReplyCount = 2;
 constexpr Duration kLayoutRefreshInterval = 1s;
 // A keeper gives up the search for a request's ids after a few seconds.
@@ -44,20 +47,24 @@ bool has_valid_outcomes(const AppendReply& reply, size_t event_count) {
 
 }  // namespace
 
-ShardSender::ShardSender(Session& session, Owner& owner, AppendQueue& queue, const ShardDescriptor& shard,
-                         Duration id_lookback)
+ShardSender::ShardSender(Session& session, Owner& owner, AppendQueue& queue, WindowFloor& window_floor,
+                         const ShardDescriptor& shard, Duration id_lookback)
     : session_(session),
       owner_(owner),
       queue_(queue),
       shard_(shard),
       target_(session, shard.partition, [this] { resend_batches(); }),
+      congestion_window_(window_floor),
       id_lookback_(id_lookback) {}
 
 // Late replies mean a saturated keeper or a slow registration. Half as many requests relieve both.
+bool ShardSender::has_late_replies() const {
+  return owner_.get_tick() > kShortTick && late_reply_count_ >= kMinLateReplyCount;
+}
+
 MonotonicTime ShardSender::get_tick_time(const AppendBatch& batch) const {
   const Duration tick = owner_.get_tick();
-  const bool skips_tick = tick > kShortTick && late_reply_count_ >= kMinLateReplyCount &&
-                          batch.tick_time.value() < last_tick_time_ + tick * 3 / 2;
+  const bool skips_tick = has_late_replies() && batch.tick_time.value() < last_tick_time_ + tick * 3 / 2;
   return batch.tick_time.value() + (skips_tick ? tick : 0ns);
 }
 
@@ -190,10 +197,13 @@ const ShardEnd* ShardSender::find_shard_end() const {
 bool ShardSender::can_pipeline_batch(const AppendBatch& batch) const {
   if (max_searched_count_ != SIZE_MAX) return false;
   const ShardCounts counts = get_counts();
+  // The keeper would receive and decompress the whole backlog at each retry, only to reject it again.
+  if (is_retrying_ && counts.in_flight_bytes + batch.get_records().size() > kMaxRetryBytes) return false;
   // A request costs far more than an event, so a slow keeper gets fewer and larger requests.
   const bool can_grow = counts.batch_count == counts.in_flight_count + 1 && !batch.is_sealed() &&
                         batch.open_records.size() < kMinBulkBatchBytes;
-  return counts.in_flight_count < (can_grow ? kMaxSmallInFlightCount : kMaxInFlightCount);
+  if (!can_grow) return counts.in_flight_count < kMaxInFlightCount;
+  return counts.in_flight_count < (has_late_replies() ? kMaxLateInFlightCount : kMaxSmallInFlightCount);
 }
 
 // Extends the bounds of `delivery` to an attempt at `now`, and returns that attempt's `min_timestamp`.
@@ -288,13 +298,14 @@ void ShardSender::handle_outcomes(BatchIterator batch, const Attempt& attempt, c
   const Duration reply_delay =
       reply.cluster_time == Timestamp() ? 0ns : session_.convert_to_cluster_time(now) - reply.cluster_time;
   congestion_window_.handle_acknowledgement(batch->sent_records.size(), latency - std::clamp(reply_delay, 0ns, latency),
-                                            reply.commit_latency, is_window_limited_);
+                                            reply.commit_latency, is_window_limited_, now);
   if (!reply.deferral)
     max_searched_count_ = max_searched_count_ < kMaxLimitedSearchCount ? 2 * max_searched_count_ : SIZE_MAX;
   late_reply_count_ = tick_time && now > *tick_time + reply.tick ? late_reply_count_ + 1 : 0;
   owner_.set_tick(reply.tick);
   if (!reply.dictionary.empty()) compressor_.set_dictionary(reply.dictionary, attempt.send_time);
   backoff_ = {};
+  is_retrying_ = false;
   next_layout_refresh_time_.reset();
   has_reported_unknown_shard_ = false;
   std::optional<Error> timeout_error;
@@ -359,6 +370,7 @@ void ShardSender::start_recovery(Error error, Duration min_delay) {
   last_error_ = std::move(error);
   if (state_ != State::kSending) return;
   state_ = State::kRecovering;
+  is_retrying_ = true;
   Runtime& runtime = session_.get_runtime();
   retry_time_ = runtime.get_monotonic_time() + backoff_.compute_next_delay(runtime, min_delay);
 }
@@ -367,6 +379,7 @@ void ShardSender::resend_batches() {
   queue_.end_attempts(shard_.id);
   if (state_ == State::kRecovering) state_ = State::kSending;
   backoff_ = {};
+  is_retrying_ = false;
   congestion_window_.handle_failover();
   compressor_.discard_dictionary();
   owner_.schedule_step();

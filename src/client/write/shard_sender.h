@@ -44,8 +44,9 @@ class ShardSender {
     virtual void handle_unknown_shard() = 0;
   };
 
-  // `id_lookback` applies until a reply has one; see AppendReply.
-  ShardSender(Session& session, Owner& owner, AppendQueue& queue, const ShardDescriptor& shard, Duration id_lookback);
+  // `window_floor` must outlive the sender. `id_lookback` applies until a reply has one; see AppendReply.
+  ShardSender(Session& session, Owner& owner, AppendQueue& queue, WindowFloor& window_floor,
+              const ShardDescriptor& shard, Duration id_lookback);
 
   // Fails the batches that have timed out, and looks into a silent keeper, unless it has done so recently.
   void check_progress(MonotonicTime now);
@@ -77,6 +78,7 @@ class ShardSender {
   };
 
   ShardCounts get_counts() const { return queue_.get_counts(shard_.id); }
+  bool has_late_replies() const;
   MonotonicTime get_tick_time(const AppendBatch& batch) const;
   MonotonicTime get_send_time(const AppendBatch& batch) const;
   void flush_waiting_request();
@@ -124,7 +126,8 @@ class ShardSender {
   Address answered_address_;    // That request has had a final reply or error, and no batch has been sent since.
 
   RetryBackoff backoff_;
-  std::optional<Error> last_error_;                        // Since the last successful attempt.
+  bool is_retrying_ = false;         // An attempt has failed since the last acknowledgement or change of the target.
+  std::optional<Error> last_error_;  // Since the last successful attempt.
   std::optional<MonotonicTime> next_layout_refresh_time_;  // Set while attempts fail.
   bool has_reported_unknown_shard_ = false;                // Since the last acknowledgement.
 

@@ -216,7 +216,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
       if (senders_.contains(counts.shard)) continue;
       const ShardDescriptor* shard = shard_map_->find_descriptor(counts.shard);
       STORYLOG_CHECK(shard != nullptr, "shard={} has events and no sender", counts.shard);
-      senders_.try_emplace(counts.shard, session_, static_cast<Owner&>(*this), queue_, *shard, id_lookback_);
+      senders_.try_emplace(counts.shard, session_, static_cast<Owner&>(*this), queue_, window_floor_, *shard,
+                           id_lookback_);
     }
   }
 
@@ -384,6 +385,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   const WriterId writer_id_;
 
   AppendQueue queue_;
+  client::WindowFloor window_floor_;
   std::map<ShardId, ShardSender> senders_;  // One for each shard of `queue_`, and for those that it has had.
   std::optional<client::WriterFence> fence_;
   size_t pending_bytes_ = 0;

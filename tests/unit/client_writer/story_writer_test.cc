@@ -537,12 +537,113 @@ TEST_F(StoryWriterTest, DoesNotResendToASlowLeader) {
 
 TEST(CongestionWindowTest, GrowsOnALongLinkWhileRequestsTakeTwoRoundTrips) {
   for (const Duration round_trip : {10ms, 300ms}) {
-    client::CongestionWindow window;
-    window.handle_acknowledgement(0, round_trip, 0ms, true);
+    client::WindowFloor floor;
+    client::CongestionWindow window(floor);
+    window.handle_acknowledgement(0, round_trip, 0ms, true, {});
     const size_t initial_bytes = window.get_size_bytes();
-    window.handle_acknowledgement(initial_bytes, round_trip + 300ms, 0ms, true);
+    window.handle_acknowledgement(initial_bytes, round_trip + 300ms, 0ms, true, {});
     EXPECT_EQ(window.get_size_bytes() > initial_bytes, round_trip == 300ms);
   }
+}
+
+struct WindowFloorTest : ::testing::Test {
+  WindowFloorTest() {
+    for (int count = 0; count < 100; ++count) window.handle_acknowledgement(4 * kKiB, 10ms, 0ms, false, now += 20ms);
+  }
+
+  void acknowledge_late_windows(int count) {
+    while (count-- > 0) window.handle_acknowledgement(window.get_size_bytes(), 500ms, 0ms, true, now += 500ms);
+  }
+
+  client::WindowFloor floor;
+  client::CongestionWindow window{floor};
+  MonotonicTime now;
+};
+
+TEST_F(WindowFloorTest, IsOneSecondOfTheSustainedRateUntilABacklogPersists) {
+  EXPECT_EQ(window.get_size_bytes(), 200 * kKiB);
+  acknowledge_late_windows(2);
+  EXPECT_GT(window.get_size_bytes(), 150 * kKiB);
+  acknowledge_late_windows(30);
+  EXPECT_EQ(window.get_size_bytes(), client::CongestionWindow::kMinBytes);
+}
+
+TEST_F(WindowFloorTest, EndsWhenTheKeeperReportsAnOverload) {
+  window.handle_overload(200 * kKiB);
+  EXPECT_EQ(window.get_size_bytes(), 100 * kKiB);
+  acknowledge_late_windows(5);
+  EXPECT_EQ(window.get_size_bytes(), client::CongestionWindow::kMinBytes);
+}
+
+// The writer appends 200 events of 1 KiB a second.
+struct SteadyWriterTest : StoryWriterTest {
+  SteadyWriterTest() {
+    commit_delay = 25ms;
+    append_steadily(2s);
+  }
+
+  void append_steadily(Duration duration) {
+    for (; duration > 0ns; duration -= 5ms) {
+      const std::string number = std::to_string(results.size());
+      append_event({.payload = number + std::string(kKiB, ' '), .run_id = "0"});
+      simulator.run_for(5ms);
+    }
+  }
+
+  int64_t count_pending_events() const { return std::ranges::count_if(results, std::logical_not()); }
+};
+
+TEST_F(SteadyWriterTest, KeepsUpWhileItsRequestsAreDelayedRegardlessOfTheirSize) {
+  simulator.get_network().set_link_faults("keeper-0", {.receive_delay = 200ms});
+  append_steadily(5s);
+  EXPECT_LE(count_pending_events(), 100);
+  wait_for_results();
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(SteadyWriterTest, SendsTheBacklogOfAFailoverInOneRoundTrip) {
+  keepers[0]->pause();
+  append_steadily(300ms);
+  keepers[1]->pause();
+  elect_leader(1);
+  append_steadily(300ms);
+  elect_leader(2);
+  simulator.run_for(commit_delay * 3 / 2);
+  EXPECT_LE(count_pending_events(), 32);  // The newest batch can still grow, so it waits for a reply.
+  wait_for_results();
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(SteadyWriterTest, RetriesOnlyTheStartOfItsBacklog) {
+  reject_request = [](const AppendRequest&) { return Rejection{RejectionReason::kUnavailable, "not yet", 20ms}; };
+  append_steadily(700ms);
+  requests.clear();
+  simulator.run_for(1s);
+  ASSERT_FALSE(requests.empty());
+  for (const AppendRequest& request : requests) ASSERT_GE(request.backlog_event_count, count_pending_events() - 32);
+
+  reject_request = nullptr;
+  const size_t event_count = events.size();
+  ASSERT_TRUE(simulator.run_until([&] { return events.size() > event_count; }));
+  EXPECT_LT(wait_for_results(), 3 * commit_delay);
+  expect_stored_once_in_run_order();
+}
+
+TEST_F(SteadyWriterTest, SendsTwoSmallRequestsPerRoundTripToASaturatedKeeper) {
+  tick = kLongTick;
+  commit_delay = 200ms;
+  writer.emplace(session, "chronicle/story", StoryWriterOptions{.timeout = 1min, .waits_for_tick = true});
+  const auto count_requests = [&](Duration duration) {
+    requests.clear();
+    for (; duration > 0ns; duration -= 5ms) {
+      writer->append_event({}, [](const AppendResult& result) { EXPECT_TRUE(result); });
+      simulator.run_for(5ms);
+    }
+    return requests.size();
+  };
+  count_requests(2s);
+  // Each new deadline adds a request, about once a second.
+  EXPECT_LE(count_requests(10 * commit_delay), 2 * 10 + 4);
 }
 
 // The process runs for 20 ms at a time, and appends 200 events of 1 KiB a second.
