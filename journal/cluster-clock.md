@@ -16,6 +16,7 @@ A close in the future cannot be withdrawn, so one bad clock must never move the 
 
 - The median of an even count is the higher middle value. A mean of 0 and 8 h is a time that no clock shows, and a
   clock that is behind can step while one that is ahead cannot.
+- Since 0.6.0 the votes [count machines](bugs/one-clock-sets-the-time.md), and ties of wall clocks go to the one nearer to the cluster time.
 - A step needs two other nodes' readings. With one reading, a broken clock would spread from node to node.
 - Coordinators steer slowly because the others follow one round later: steering at the full 10% would itself cause
   100 ms of skew.

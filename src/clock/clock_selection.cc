@@ -1,50 +1,99 @@
 #include "clock/clock_selection.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "metadata/machine.h"
 
 namespace storylog {
 namespace {
 
-// Of an even count, returns the higher middle value: a mean could be a time that no clock shows, and a clock that is
-// behind can step whereas one that is ahead cannot.
-Duration compute_median(std::vector<Duration> values) {
-  std::sort(values.begin(), values.end());
-  return values.at(values.size() / 2);
+bool share_machine(const ClockReading& left, const ClockReading& right) {
+  return is_same_machine(left.machine, right.machine);
 }
 
+// The two are equal unless exactly half of the votes are at or below the lower one.
+struct Medians {
+  Duration lower{};
+  Duration upper{};
+
+  Duration select_nearest(Duration offset) const { return offset - lower <= upper - offset ? lower : upper; }
+};
+
+// The readings of a machine share one vote. No mean is taken, since that could be a time that no clock shows.
 template <typename Projection>
-Duration compute_median(const std::vector<ClockReading>& readings, Projection projection) {
-  std::vector<Duration> values(readings.size());
-  std::ranges::transform(readings, values.begin(), projection);
-  return compute_median(std::move(values));
+Medians compute_medians(std::vector<ClockReading> readings, Projection projection) {
+  constexpr int64_t kMachineWeight = 2520;  // Each count up to 10 divides it.
+  std::ranges::sort(readings, {}, projection);
+  std::vector<int64_t> cumulative_weights;
+  int64_t total_weight = 0;
+  for (const ClockReading& reading : readings) {
+    total_weight += kMachineWeight / std::ranges::count_if(readings, std::bind_front(share_machine, reading));
+    cumulative_weights.push_back(2 * total_weight);
+  }
+  const auto get_value = [&](auto weight) -> Duration {
+    return std::invoke(projection, readings.at(weight - cumulative_weights.begin()));
+  };
+  return {get_value(std::ranges::lower_bound(cumulative_weights, total_weight)),
+          get_value(std::ranges::upper_bound(cumulative_weights, total_weight))};
+}
+
+// Returns the references whose `field` is within `max_distance` of `offset`.
+std::vector<ClockReading> select_references(std::vector<ClockReading> readings, Duration ClockReading::*field,
+                                            Duration offset, Duration max_distance) {
+  std::erase_if(readings, [&](const ClockReading& reading) {
+    return !reading.is_reference || std::chrono::abs(reading.*field - offset) > max_distance;
+  });
+  return readings;
+}
+
+// Of two references that disagree, the one nearer to `offset` counts, so that neither moves the time on its own.
+std::optional<Duration> select_reference_wall_offset(const std::vector<ClockReading>& readings, Duration offset,
+                                                     Duration max_distance) {
+  const std::vector<ClockReading> references =
+      select_references(readings, &ClockReading::wall_offset, offset, max_distance);
+  if (references.empty()) return std::nullopt;
+  return compute_medians(references, &ClockReading::wall_offset).select_nearest(offset);
 }
 
 }  // namespace
 
-ClockTarget select_clock_target(const std::vector<ClockReading>& readings, const ClockOptions& options) {
-  ClockTarget target{.offset = compute_median(readings, &ClockReading::offset)};
-  std::vector<Duration> reference_offsets;
-  std::vector<Duration> wall_offsets;
-  for (const ClockReading& reading : readings) {
-    if (!reading.is_reference) continue;
-    if (std::chrono::abs(reading.offset - target.offset) <= options.max_offset)
-      reference_offsets.push_back(reading.offset);
-    wall_offsets.push_back(reading.wall_offset);
-    target.error = std::max(target.error, reading.error);
+std::vector<ClockReading> limit_unconfirmed_leads(const std::vector<ClockReading>& readings,
+                                                  const ClockReading& own_reading, const ClockOptions& options) {
+  std::vector<ClockReading> limited_readings = readings;
+  if (select_machine_readings(readings).size() != 2) return limited_readings;
+  for (ClockReading& reading : limited_readings) {
+    std::optional<Duration> limit;
+    for (const ClockReading& other : readings) {
+      if (!share_machine(reading, other)) limit = std::max(limit.value_or(other.offset), other.offset + other.error);
+    }
+    if (!limit || reading.offset - reading.error <= *limit + options.max_offset) continue;
+    const auto confirms_lead = [&](const ClockReading& other) {
+      return !share_machine(reading, other) &&
+             std::chrono::abs(other.wall_offset - reading.offset) <
+                 std::min(std::chrono::abs(other.wall_offset - *limit), options.max_reference_offset);
+    };
+    if (!confirms_lead(own_reading) && std::ranges::none_of(readings, confirms_lead)) reading.offset = *limit;
   }
-  if (!reference_offsets.empty()) target.offset = compute_median(reference_offsets);
-  if (!wall_offsets.empty()) target.wall_offset = compute_median(wall_offsets);
-  std::erase_if(wall_offsets, [&](Duration wall_offset) {
-    return std::chrono::abs(wall_offset - target.offset) > options.max_reference_offset;
-  });
-  if (!wall_offsets.empty()) target.plausible_wall_offset = compute_median(wall_offsets);
+  return limited_readings;
+}
+
+// The upper median wins a tie, because a clock that is behind can step whereas one that is ahead cannot.
+ClockTarget select_clock_target(const std::vector<ClockReading>& readings, const ClockOptions& options) {
+  ClockTarget target{.offset = compute_medians(readings, &ClockReading::offset).upper};
+  const std::vector<ClockReading> references =
+      select_references(readings, &ClockReading::offset, target.offset, options.max_offset);
+  if (!references.empty()) target.offset = compute_medians(references, &ClockReading::offset).upper;
+  for (const ClockReading& reading : readings) {
+    if (reading.is_reference) target.error = std::max(target.error, reading.error);
+  }
+  target.wall_offset = select_reference_wall_offset(readings, target.offset, Duration::max());
+  target.plausible_wall_offset = select_reference_wall_offset(readings, target.offset, options.max_reference_offset);
   return target;
 }
 
 Duration compute_majority_lead(const std::vector<ClockReading>& readings) {
-  return compute_median(readings, [](const ClockReading& reading) { return reading.offset - reading.error; });
+  return compute_medians(readings, [](const ClockReading& reading) { return reading.offset - reading.error; }).upper;
 }
 
 std::vector<ClockReading> select_machine_readings(std::vector<ClockReading> readings) {
@@ -54,26 +103,27 @@ std::vector<ClockReading> select_machine_readings(std::vector<ClockReading> read
   });
   std::vector<ClockReading> selected;
   for (const ClockReading& reading : readings) {
-    const auto shares_machine = [&](const ClockReading& other) {
-      return is_same_machine(reading.machine, other.machine);
-    };
-    if (std::ranges::none_of(selected, shares_machine)) selected.push_back(reading);
+    if (std::ranges::none_of(selected, std::bind_front(share_machine, reading))) selected.push_back(reading);
   }
   return selected;
 }
 
 WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, const ClockOptions& options) {
-  const Duration lower_median =
-      -compute_median(readings, [](const ClockReading& reading) { return -reading.wall_offset; });
-  size_t vote_count = 0;
-  std::vector<Duration> reference_offsets;
-  for (const ClockReading& reading : readings) {
-    if (std::chrono::abs(reading.wall_offset - lower_median) > options.max_reference_offset) continue;
-    ++vote_count;
-    if (reading.is_reference) reference_offsets.push_back(reading.wall_offset);
-  }
-  return {reference_offsets.empty() ? lower_median : compute_median(reference_offsets),
-          2 * vote_count > readings.size()};
+  const auto has_majority = [&](Duration offset, Duration max_distance) {
+    const auto agrees = [&](const ClockReading& reading) {
+      return std::chrono::abs(reading.wall_offset - offset) <= max_distance;
+    };
+    return 2 * std::ranges::count_if(readings, agrees) > std::ssize(readings);
+  };
+  const Duration median = compute_medians(readings, &ClockReading::wall_offset).lower;
+  if (has_majority(median, options.max_offset))
+    return {select_reference_wall_offset(readings, median, options.max_offset).value_or(median), true};
+  // Only the references need a time daemon, so the other wall clocks may all differ.
+  const Duration offset = select_reference_wall_offset(readings, median, options.max_reference_offset).value_or(median);
+  const bool is_confirmed =
+      select_references(readings, &ClockReading::wall_offset, offset, options.max_offset).size() > 1;
+  if (is_confirmed) return {offset, has_majority(median, options.max_reference_offset)};
+  return {std::min(offset, median), false};
 }
 
 }  // namespace storylog

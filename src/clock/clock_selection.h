@@ -1,4 +1,5 @@
 // Decides which of several nodes' clocks to follow. All offsets are relative to the local cluster clock.
+// Medians and majorities count machines, whose nodes share a clock. The nodes of a single machine have equal votes.
 #pragma once
 
 #include <optional>
@@ -22,7 +23,7 @@ struct ClockReading {
 };
 
 struct ClockTarget {
-  // The median of the references that agree with most nodes; without such references, the median of all nodes.
+  // The median of the references that agree with most machines; without such references, the median of all nodes.
   Duration offset{};
   Duration error{};
   // The median of the references' wall clocks, and of those within `max_reference_offset` of `offset`.
@@ -32,21 +33,27 @@ struct ClockTarget {
 
 struct WallClockVote {
   Duration offset{};
-  bool has_majority = false;  // More than half of the wall clocks are within `max_reference_offset` of it.
+  bool has_majority = false;  // Otherwise the machines that have not answered could change the result.
 };
 
 // Each function requires at least one reading.
 
+// With readings of only two machines, the one that is ahead would win the tie. This lowers each reading that leads the
+// other machine by more than `max_offset`, unless the wall clock of another machine, or of `own_reading`, confirms it.
+std::vector<ClockReading> limit_unconfirmed_leads(const std::vector<ClockReading>& readings,
+                                                  const ClockReading& own_reading, const ClockOptions& options);
+
 ClockTarget select_clock_target(const std::vector<ClockReading>& readings, const ClockOptions& options);
 
-// Returns the largest offset that at least half of `readings` certainly reach.
+// Returns the largest offset that at least half of the votes certainly reach.
 Duration compute_majority_lead(const std::vector<ClockReading>& readings);
 
 // Returns one reading of each machine, if possible a reference's.
 std::vector<ClockReading> select_machine_readings(std::vector<ClockReading> readings);
 
-// Selects the wall offset at which a stopped cluster starts: one that more than half of `readings` reach, or that of
-// the references which agree with it. A tie goes to the earlier clock, because only a start in the future is permanent.
+// Selects the wall offset at which a stopped cluster starts, from one reading of each machine: one that more than half
+// show, if possible a reference's, or else one that two references show. Otherwise the earlier clock wins, because only
+// a start in the future is permanent.
 WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, const ClockOptions& options);
 
 }  // namespace storylog

@@ -212,7 +212,8 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
   STORYLOG_CHECK(!is_synchronized_, "a running clock must not be set");
   if (list_references().empty()) return false;
   if (const std::vector<ClockReading> readings = list_current_readings(now); !readings.empty()) {
-    const ClockTarget target = select_clock_target(readings, options_);
+    const ClockTarget target =
+        select_clock_target(limit_unconfirmed_leads(readings, read_own_clock(now), options_), options_);
     clock_.set_time(now, clock_.get_time(now) + target.offset);
     jump_count_ = readings.front().jump_count;
     reference_error_ = std::ranges::max(readings, {}, &ClockReading::error).error;
@@ -255,11 +256,10 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
   const WallClockVote vote = count_wall_clock_votes(readings, options_);
   const Timestamp wall_time = clock_.get_time(now) + vote.offset;
   const Duration lead = wall_time - saved_time_.get_time();
-  const bool is_plausible = lead >= -options_.max_offset && lead <= options_.max_reference_offset;
   // A coordinator that reaches no other machine cannot tell whether the cluster is still running. If there is no other
   // machine it starts, so that `status` and appends can report that.
   const bool is_only_machine = is_complete && sampler_.have_answered_from(registered_nodes_, get_machine_id(self_));
-  if (readings.size() == 1 && !is_only_machine && !is_plausible) {
+  if (readings.size() == 1 && !is_only_machine) {
     STORYLOG_COVER("clock.unconfirmed_wall_clock");
     return std::nullopt;
   }
@@ -306,6 +306,7 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
   };
   if (std::ranges::any_of(readings, is_far_off)) sampler_.replace_random_peer();
   readings.push_back(read_own_clock(now));
+  readings = limit_unconfirmed_leads(readings, readings.back(), options_);
   if (const Duration lead = compute_majority_lead(readings); lead > kMinStep) {
     if (readings.size() >= kMinVoterCount) step_forward(now, lead);
     return;

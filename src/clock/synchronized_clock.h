@@ -21,13 +21,13 @@ namespace storylog {
 // Every node follows the median of the coordinators' cluster clocks, unless most of its sources contradict them.
 // Coordinators also steer slowly towards the median of their wall clocks, ignoring any that is far from cluster
 // time. Wall clocks set the time only when a coordinator starts and finds no running node, and only if another
-// machine or the saved time confirms them. Even then it does not fall below the saved time, and before it moves far
+// machine answers or none is registered. Even then it does not fall below the saved time, and before it moves far
 // ahead of that, it waits for most other nodes, or for an operator.
 //
 // Invariants. Finality needs none of them, since only committed entries close ranges; expiry and availability do.
 // - get_time never decreases in a process: the clock steps only forward, and loses a lead by running slower.
-// - It steps only to the time of a majority, or to a jump that an operator accepted, because a time in the future
-//   would close ranges for good. One wrong clock therefore moves no other.
+// - It steps only to a time that half of the machines and at least two show, or to a jump that an operator accepted,
+//   because a time in the future would close ranges for good. One machine's wrong clocks therefore move no other.
 // - get_confirmed_time is never above get_time, and stops a few seconds after other clocks last agreed. The running
 //   time uses it, so an isolated node with a wrong clock deletes nothing.
 // - No node follows a provisional reading while it has another, so a coordinator that starts from delayed samples does

@@ -12,6 +12,7 @@ constexpr ptrdiff_t kMaxPeerCount = 4;
 constexpr ptrdiff_t kMinSourceCount = 2;  // To outvote the local clock.
 constexpr uint64_t kReplacementFailureCount = 3;
 constexpr Duration kSampleTimeout = 500ms;
+constexpr Duration kMaxReplyAge = 2 * kSampleTimeout;
 
 }  // namespace
 
@@ -93,7 +94,8 @@ void TimeSampler::sample_sources(Task on_complete) {
 std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestamp local_time) const {
   std::vector<ClockReading> readings;
   for (const auto& [address, source] : sources_) {
-    if (!source.last_reply) continue;
+    // If the local clock has jumped since the reply, the extrapolation would confirm that jump.
+    if (!source.last_reply || now - source.reply_time > kMaxReplyAge) continue;
     const GetTimeReply& reply = *source.last_reply;
     const Duration offset = source.best_sample.extrapolate_time(now) - local_time;
     readings.push_back({.offset = offset,
@@ -151,6 +153,7 @@ void TimeSampler::record_reply(Source& source, MonotonicTime send_time, Result<G
   source.is_reference = reply->is_reference;
   source.failure_count = 0;
   source.last_reply = std::move(*reply);
+  source.reply_time = now;
   add_missing_sources(source.last_reply->known_sources);
 }
 

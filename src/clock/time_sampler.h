@@ -39,7 +39,7 @@ class TimeSampler {
   // Samples every source once. Calls `on_complete` when all have answered or timed out. Rounds must not overlap.
   void sample_sources(Task on_complete);
 
-  // Returns a reading, relative to the `local_time` at `now`, for each source that answered its last request.
+  // Returns a reading, relative to the `local_time` at `now`, for each source that has just answered its last request.
   std::vector<ClockReading> list_readings(MonotonicTime now, Timestamp local_time) const;
 
  private:
@@ -56,6 +56,7 @@ class TimeSampler {
     bool is_reference = false;
     uint64_t failure_count = 0;              // Consecutive.
     std::optional<GetTimeReply> last_reply;  // Absent if the last request failed.
+    MonotonicTime reply_time;
     Sample best_sample;
   };
 

@@ -166,17 +166,6 @@ def test_late_retry_blocks_no_other_http_client_while_the_mergers_are_down(clust
         api.send_request(url + "8s", {"payload": "new"})
 
 
-@expect_failure("one-clock-sets-the-time", depends_on_timing=True)
-def test_restart_ignores_one_wrong_clock_among_the_coordinators(tmp_path):
-    with run_fault_cluster(tmp_path, coordinators=3) as cluster:
-        cluster.kill_node("coordinator-2")
-        with cluster.keep_killed(*(name for name in cluster.list_server_names() if name != "coordinator-2")):
-            cluster.write_clock_offset("coordinator-1", 8)
-        with storylog.connect(cluster.endpoint) as client:
-            timestamp = client.story("lab/story").append("payload", timeout=TIMEOUT_SECONDS).timestamp
-            assert timestamp < time.time_ns() + 10**9
-
-
 @expect_failure("expired-bytes-count-towards-quota")
 def test_expired_events_do_not_count_towards_the_stored_bytes(cluster):
     with storylog.connect(cluster.endpoint) as client:

@@ -114,3 +114,11 @@ def test_load_survives_restarts_with_wrong_and_corrected_clocks(run_under_load):
         for days in [-8, 8, 0]:
             cluster.restart_servers_with_clock_offset(days * DAY_SECONDS)
             load.wait_for_progress()
+
+
+def test_restart_ignores_one_wrong_clock_among_the_coordinators(tmp_path):
+    with run_fault_cluster(tmp_path, coordinators=3) as cluster:
+        cluster.kill_node("coordinator-2")
+        with cluster.keep_killed(*(name for name in cluster.list_server_names() if name != "coordinator-2")):
+            cluster.write_clock_offset("coordinator-1", 8)
+        assert measure_stamp_offset_seconds(cluster, STORY) < 1

@@ -398,6 +398,134 @@ TEST_F(SynchronizedClockTest, TimeStaysConfirmedWhileNoRemoteNodeAnswers) {
   }
 }
 
+// Each of three machines has a coordinator, a merger and three keepers.
+struct SharedMachineTest : SynchronizedClockTest {
+  SharedMachineTest() {
+    stop_all_nodes(0s);
+    get_host_clock("keeper-0").step_wall_time(-10ms);
+    get_host_clock("keeper-1").step_wall_time(10ms);
+    get_host_clock("keeper-1").set_rate(1);
+    for (int index = 0; index < 3; ++index) {
+      for (const std::string& name : list_nodes({index})) machine_labels[name] = fmt::format("machine-{}", index);
+    }
+    start_nodes(list_nodes({0, 1, 2}));
+  }
+
+  static std::vector<std::string> list_nodes(const std::vector<int>& machine_indexes) {
+    std::vector<std::string> names;
+    for (const int index : machine_indexes) {
+      for (const char* role : {"coordinator", "merger", "keeper"}) names.push_back(fmt::format("{}-{}", role, index));
+      for (const char* prefix : {"keeper-a", "keeper-b"}) names.push_back(fmt::format("{}{}", prefix, index));
+    }
+    return names;
+  }
+
+  void stop_machine(int machine_index) {
+    for (const std::string& name : list_nodes({machine_index})) stop_node(name);
+  }
+
+  void step_wall_clocks(int machine_index, Duration step) {
+    for (const std::string& name : list_nodes({machine_index})) get_host_clock(name).step_wall_time(step);
+  }
+
+  // The rate applies to the monotonic clock and the wall clock.
+  void run_at_rate(int machine_index, double rate, Duration duration) {
+    for (const std::string& name : list_nodes({machine_index})) get_host_clock(name).set_rate(rate);
+    simulator.run_for(duration);
+    for (const std::string& name : list_nodes({machine_index})) get_host_clock(name).set_rate(1);
+  }
+
+  void jump_clocks(int machine_index, Duration step) {
+    run_at_rate(machine_index, static_cast<double>(step / 1us), 1us);
+    for (const std::string& name : list_nodes({machine_index})) clocks.erase(name);
+  }
+
+  Duration get_saved_lead() {
+    const std::string value = simulator.get_metadata().get_key(kSavedTimeKey)->value;
+    return deserialize_versioned<SavedTimeRecord>(value)->time - simulator.get_time();
+  }
+};
+
+struct WrongMachineTest : SharedMachineTest, testing::WithParamInterface<int> {
+  Duration offset = std::chrono::seconds(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Seconds, WrongMachineTest, testing::Values(1, 8, 3600));
+
+TEST_P(WrongMachineTest, JumpMovesNoOtherMachine) {
+  jump_clocks(0, offset);
+  simulator.run_for(2min);
+  EXPECT_LT(measure_error_ms(), 5);
+  EXPECT_LT(get_saved_lead(), 5ms);
+}
+
+TEST_P(WrongMachineTest, JumpMovesNoOtherMachineWhileOneIsStopped) {
+  stop_machine(1);
+  simulator.run_for(5s);
+  jump_clocks(0, offset);
+  simulator.run_for(2min);
+  EXPECT_LT(measure_error_ms(), 251);
+  EXPECT_LT(get_saved_lead(), 251ms);
+  start_nodes(list_nodes({1}));
+  EXPECT_LT(measure_error_ms(), 251);
+}
+
+TEST_P(WrongMachineTest, WallClockMovesNoTimeWhileOneMachineIsStopped) {
+  stop_machine(1);
+  step_wall_clocks(0, offset);
+  simulator.run_for(2min);
+  EXPECT_LT(measure_error_ms(), 5);
+  EXPECT_EQ(accept_jump(), 0s);
+}
+
+TEST_P(WrongMachineTest, WallClockIsOutvotedAfterARestartWithoutOneCoordinator) {
+  stop_all_nodes(0s);
+  step_wall_clocks(0, offset);
+  std::vector<std::string> names = list_nodes({0, 1, 2});
+  std::erase(names, "coordinator-2");
+  start_nodes(names);
+  simulator.run_for(2min);
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_P(WrongMachineTest, DoesNotSetTheTimeByRestartingFirst) {
+  stop_all_nodes(0s);
+  step_wall_clocks(0, offset);
+  start_processes(list_nodes({0}));
+  simulator.run_for(20s);
+  EXPECT_EQ(synchronized_count, 0);
+  start_processes(list_nodes({1}));
+  ASSERT_TRUE(simulator.run_until([&] { return synchronized_count == clocks.size(); }, 2min));
+  simulator.run_for(3s);
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_F(SharedMachineTest, FrozenMachineStepsToTheOnlyOtherOneIfItsWallClockAgrees) {
+  stop_machine(1);
+  for (const std::string& name : list_nodes({0})) simulator.get_network().isolate_machine(name);
+  run_at_rate(0, 0, 30s);
+  step_wall_clocks(0, 30s);
+  simulator.get_network().heal_all();
+  simulator.run_for(6s);
+  EXPECT_LT(measure_error_ms(), 10);
+}
+
+TEST_F(SharedMachineTest, TwoMachinesAgreeAgainWithoutAWallClock) {
+  stop_machine(1);
+  run_at_rate(0, 0, 3s);
+  simulator.run_for(1min);
+  EXPECT_LT(measure_error_ms(clocks.at("keeper-0")->get_time() - simulator.get_time()), 10);
+}
+
+TEST_F(SynchronizedClockTest, CoordinatorsSetTheStartTimeIfTheOtherWallClocksAllDiffer) {
+  start_nodes({"coordinator-1"});
+  stop_all_nodes(0s);
+  for (int index = 0; index < 3; ++index)
+    get_host_clock(fmt::format("keeper-{}", index)).step_wall_time(index * 1s + 2s);
+  start_nodes({"coordinator-0", "coordinator-1", "keeper-0", "keeper-1", "keeper-2"});
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
 struct WallStepTest : SynchronizedClockTest, testing::WithParamInterface<std::tuple<std::string, int>> {
   WallStepTest() { get_host_clock(stepped_node).step_wall_time(std::chrono::hours(std::get<1>(GetParam()))); }
 
