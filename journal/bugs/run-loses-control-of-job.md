@@ -23,6 +23,23 @@ A second reviewer showed that this was incomplete. A job in another group of the
 itself had called `setsid`. After a success, `run` now ends only the group in which the command started, as 0.5.0 did, and disarms both pipes once the claim is finished.
 
 **Cost.** `run` needs `/proc`, and stores one more renewal before the start. The command inherits two descriptors from 100 on. A process that the command leaves
-behind delays the finish by up to `--kill-after`. If `run` and its watchdog both get `SIGKILL`, a process outside the command's group survives.
+behind delays the finish by up to `--kill-after`.
+
+## If both are killed
+
+The two pipes covered only the command's first group and the one that it may create. `run` now lists the job's groups in `/proc`, and gives each a pipe whose two ends both signal it. An unread message in a socket
+that `run` shares with the watchdog holds them, so the kernel fires when the second of the two dies, and the job inherits nothing more. A first idea, pipes that only the watchdog holds, would have killed those groups
+without their delay when the watchdog alone died. The scans start after 50 ms and slow down to one a second, or to 0.5% of a core if that is rarer. Each group costs `run` two descriptors, up to 126 groups.
+
+**Open.** A group that is newer than the last scan survives. Without privileges, the kernel has no way to tie an unknown process to its dead ancestors that leaves the job as it is:
+
+| Option | Why not |
+|---|---|
+| A control group | It needs delegation, and somebody alive to write `cgroup.kill` |
+| A PID namespace | It needs a user namespace, which changes the job's ids and disables setuid programs |
+| `ptrace` with `PTRACE_O_EXITKILL` | It disables setuid programs, debuggers and profilers |
+| A seccomp filter that reports `setsid` and `setpgid` | It needs `no_new_privs`, and those calls fail for good in the work that a successful command has detached |
+
+These were judged by reading. The expected failure is `test_newly_detached_process_ends_if_run_and_its_watchdog_are_killed`.
 
 **Tests.** `tests/integration/python/test_run_supervision.py`.

@@ -19,7 +19,6 @@ namespace storylog::cli {
 namespace {
 
 constexpr std::string_view kProcessName = "job-watchdog";
-constexpr int kPollIntervalMilliseconds = 50;
 // Above the descriptors that shell scripts redirect.
 constexpr int kMinKillPipeDescriptor = 100;
 
@@ -122,9 +121,10 @@ void disarm_kill_pipes(const KillPipes& kill_pipes) {
   for (const int descriptor : kill_pipes) ::fcntl(descriptor, F_SETFL, 0);
 }
 
-int wait_for_signal(int signal_descriptor, int socket, bool is_polling) {
+int wait_for_signal(int signal_descriptor, int socket, std::optional<Duration> timeout) {
   std::array<pollfd, 2> descriptors = {{{signal_descriptor, POLLIN, 0}, {socket, POLLIN, 0}}};
-  ::poll(descriptors.data(), descriptors.size(), is_polling ? kPollIntervalMilliseconds : -1);
+  ::poll(descriptors.data(), descriptors.size(),
+         timeout ? static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(*timeout).count()) : -1);
   signalfd_siginfo details{};
   return ::read(signal_descriptor, &details, sizeof(details)) > 0 ? static_cast<int>(details.ssi_signo) : 0;
 }
@@ -152,7 +152,8 @@ void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_p
       if (!*renewals) tree->skip_kill_delay();
     }
     tree->kill_overdue_members();
-    wait_for_signal(signal_descriptor, renewals ? -1 : socket, tree->is_terminating());
+    wait_for_signal(signal_descriptor, renewals ? -1 : socket,
+                    tree->is_terminating() ? std::optional(kJobPollInterval) : std::nullopt);
   }
   ::_exit(0);
 }

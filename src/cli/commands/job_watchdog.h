@@ -10,6 +10,7 @@
 #include <array>
 #include <csignal>
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -42,8 +43,10 @@ void disarm_kill_pipes(const KillPipes& kill_pipes);
 // Requires a newly forked process that has had no other thread.
 [[noreturn]] void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes);
 
-// Returns the next signal of a signalfd, or 0. Waits until there is one or `socket` is readable,
-// but only briefly with `is_polling`.
-int wait_for_signal(int signal_descriptor, int socket, bool is_polling);
+// For a process that waits for a job to end.
+constexpr Duration kJobPollInterval = std::chrono::milliseconds(50);
+
+// Returns the next signal of a signalfd, or 0. Waits until there is one, `socket` is readable, or `timeout` has passed.
+int wait_for_signal(int signal_descriptor, int socket, std::optional<Duration> timeout);
 
 }  // namespace storylog::cli

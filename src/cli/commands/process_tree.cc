@@ -120,6 +120,14 @@ std::vector<ProcessTree::Member> ProcessTree::list_members() const {
   return members;
 }
 
+std::set<pid_t> ProcessTree::list_groups() const {
+  std::set<pid_t> group_ids;
+  for (const Member& member : list_members()) {
+    if (member.group_id > 1 && member.group_id != protected_group_) group_ids.insert(member.group_id);
+  }
+  return group_ids;
+}
+
 void ProcessTree::send_signal(int signal) {
   // A group's signal also reaches the processes that were forked since the listing.
   std::vector<pid_t> targets;

@@ -36,6 +36,8 @@ class ProcessTree {
   bool is_terminating() const { return termination_time_.has_value(); }
   // Sends SIGKILL if the kill delay has elapsed. It must be repeated, because a member may fork meanwhile.
   void kill_overdue_members() const;
+  // Omits the protected group.
+  std::set<pid_t> list_groups() const;
   bool is_empty() const { return list_members().empty(); }
 
  private:

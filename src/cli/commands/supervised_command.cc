@@ -39,6 +39,12 @@ bool is_ignored(int signal) {
   return action.sa_handler == SIG_IGN;
 }
 
+Duration read_thread_cpu_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 Error make_start_error(const std::string& program, int error_number) {
   return make_error(ErrorCode::kInvalidArgument, "cannot start {:?}: {}", program,
                     std::generic_category().message(error_number));
@@ -61,7 +67,8 @@ Result<void> SupervisedCommand::start_watchdog(const JobOptions& options) {
   std::array<int, 2> sockets{};
   std::array<std::array<int, 2>, 2> pipes{};
   if (::socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) != 0 ||
-      ::pipe2(pipes[0].data(), O_CLOEXEC) != 0 || ::pipe2(pipes[1].data(), O_CLOEXEC) != 0)
+      ::pipe2(pipes[0].data(), O_CLOEXEC) != 0 || ::pipe2(pipes[1].data(), O_CLOEXEC) != 0 ||
+      !group_pipes_.create_socket())
     return make_start_error(program_, errno);
   watchdog_id_ = ::fork();
   if (watchdog_id_ < 0) return make_start_error(program_, errno);
@@ -86,6 +93,8 @@ Result<void> SupervisedCommand::start_watchdog(const JobOptions& options) {
 Result<void> SupervisedCommand::start_command(uint64_t generation) {
   const sigset_t awaited_signals = make_awaited_set();
   ::pthread_sigmask(SIG_BLOCK, &awaited_signals, nullptr);
+  start_time_ = Clock::now();
+  next_scan_time_ = start_time_ + kJobPollInterval;
   WatchdogReport report;
   if (::send(socket_, &generation, sizeof(generation), MSG_NOSIGNAL) < 0) return make_start_error(program_, errno);
   // Without a report the watchdog has died, perhaps after the start. wait_for_exit handles that.
@@ -117,7 +126,8 @@ CommandExit SupervisedCommand::wait_for_exit() {
   ProcessTree& tree = tree_.value();
   bool is_restricted = false;
   while (true) {
-    const int signal = wait_for_signal(signal_descriptor_, exit_ ? -1 : socket_, tree.is_terminating());
+    const Duration timeout = tree.is_terminating() ? kJobPollInterval : update_group_pipes();
+    const int signal = wait_for_signal(signal_descriptor_, exit_ ? -1 : socket_, timeout);
     handle_signal(signal);
     // All pending signals are handled before the exit that they may have caused.
     if (signal == 0 && !exit_) receive_exit();
@@ -133,7 +143,24 @@ CommandExit SupervisedCommand::wait_for_exit() {
   }
 }
 
-void SupervisedCommand::detach_remaining_processes() const {
+// Jobs create most groups at their start. Later, the scans of /proc take at most 0.5% of a core.
+Duration SupervisedCommand::update_group_pipes() {
+  const Clock::time_point now = Clock::now();
+  if (now < next_scan_time_) return next_scan_time_ - now;
+  const Duration initial_cpu_time = read_thread_cpu_time();
+  std::set<pid_t> group_ids = tree_.value().list_groups();
+  group_ids.erase(group_id_);
+  group_ids.erase(command_id_);
+  group_pipes_.set_groups(group_ids);
+  const Duration max_interval =
+      std::max<Duration>(std::chrono::seconds(1), 200 * (read_thread_cpu_time() - initial_cpu_time));
+  const Duration interval = std::min<Duration>(now - start_time_, max_interval);
+  next_scan_time_ = Clock::now() + interval;
+  return interval;
+}
+
+void SupervisedCommand::detach_remaining_processes() {
+  group_pipes_.set_groups({});
   disarm_kill_pipes(kill_pipes_);
   if (watchdog_id_ > 0) ::kill(watchdog_id_, SIGKILL);
 }

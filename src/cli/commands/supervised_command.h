@@ -8,6 +8,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/commands/group_kill_pipes.h"
 #include "cli/commands/job_watchdog.h"
 #include "cli/commands/process_tree.h"
 
@@ -41,7 +42,7 @@ class SupervisedCommand {
   // until the destruction, since the command may have detached its work.
   CommandExit wait_for_exit();
   // Lets those processes outlive this one.
-  void detach_remaining_processes() const;
+  void detach_remaining_processes();
   // Call it repeatedly during a long wait after the job's end. It lets the terminal's signals take their effect on this
   // process at once, and SIGTERM and SIGHUP after the kill delay. SIGUSR1 and SIGUSR2 stay blocked.
   void unblock_signals();
@@ -49,6 +50,8 @@ class SupervisedCommand {
  private:
   using Clock = std::chrono::steady_clock;
 
+  // Updates `group_pipes_` if that is due, and returns the time until the next update.
+  Duration update_group_pipes();
   void handle_signal(int signal);
   void reap_children();
   void receive_exit();
@@ -62,6 +65,9 @@ class SupervisedCommand {
   int socket_ = -1;
   int signal_descriptor_ = -1;
   KillPipes kill_pipes_{};
+  GroupKillPipes group_pipes_;    // For the groups that `kill_pipes_` lacks.
+  Clock::time_point start_time_;  // Of the command.
+  Clock::time_point next_scan_time_;
   std::vector<int> descriptors_;
   std::optional<int> interrupting_signal_;
   // The last terminating signal that this process was started to ignore, as in the background of a script, and its

@@ -60,6 +60,24 @@ def find_watchdog(job):
     return int(process_id)
 
 
+def kill_run_and_watchdog(job):
+    watchdog_id = find_watchdog(job)
+    job.send_signal(signal.SIGSTOP)
+    os.kill(watchdog_id, signal.SIGKILL)
+    job.kill()
+
+
+def wait_for_group_pipe(job):
+    """Waits until `run` has armed both ends of a pipe, besides the two for the command's own groups."""
+
+    def is_armed(path):
+        with contextlib.suppress(FileNotFoundError):
+            return bool(int(path.read_text().partition("flags:")[2].split()[0], 8) & os.O_ASYNC)
+        return False
+
+    wait_until(lambda: sum(map(is_armed, Path(f"/proc/{job.pid}/fdinfo").iterdir())) >= 4)
+
+
 def take_over(story, job):
     job.send_signal(signal.SIGSTOP)
     wait_until(lambda: story.claim("launch", "successor"))
@@ -157,6 +175,8 @@ def test_successful_command_may_detach_its_work(
     if finishes_itself:
         [claim] = story.list_claims()
         story.finish_claim("launch", claim.owner, claim.generation)
+    if not wrapper:
+        wait_for_group_pipe(job)
     (tmp_path / "done").touch()
     assert (job.wait(), story.list_claims()[0].state) == (0, "finished")
     os.kill(worker_id, signal.SIGUSR1)
@@ -182,21 +202,42 @@ def test_watchdog_does_not_have_the_name_of_run(start_job):
 @pytest.mark.parametrize("wrapper", ["timeout", "script", "setsid"])
 def test_job_ends_if_run_and_its_watchdog_are_killed(start_job, wrapper):
     job, worker_id = start_job(WRAPPERS[wrapper])
-    watchdog_id = find_watchdog(job)
-    job.send_signal(signal.SIGSTOP)
-    os.kill(watchdog_id, signal.SIGKILL)
-    job.kill()
+    kill_run_and_watchdog(job)
     wait_until(lambda: read_state(worker_id) == "Z")
 
 
-@pytest.mark.xfail(reason="the kernel kills only the command's process group")
-def test_detached_process_ends_if_run_and_its_watchdog_are_killed(start_job):
-    job, worker_id = start_job(WRAPPERS["daemon"])
-    watchdog_id = find_watchdog(job)
+@pytest.mark.parametrize("wrapper", ["daemon", "timeout_in_script"])
+def test_detached_process_ends_if_run_and_its_watchdog_are_killed(start_job, wrapper):
+    job, worker_id = start_job(WRAPPERS[wrapper])
+    wait_for_group_pipe(job)
+    kill_run_and_watchdog(job)
+    wait_until(lambda: read_state(worker_id) == "Z")
+
+
+@pytest.mark.parametrize("victim", ["run", "watchdog"])
+def test_detached_process_gets_time_to_exit_if_only_one_of_them_is_killed(start_job, exit_path, victim):
+    job, _ = start_job(WRAPPERS["daemon"])
+    wait_for_group_pipe(job)
+    os.kill(job.pid if victim == "run" else find_watchdog(job), signal.SIGKILL)
+    assert job.stdout.readline() == "terminated\n"
+    exit_path.touch()
+    assert job.stdout.readline() == "saved\n"
+
+
+@pytest.mark.xfail(reason="the kernel kills only the process groups that `run` has found")
+def test_newly_detached_process_ends_if_run_and_its_watchdog_are_killed(start_job, tmp_path):
+    script = f'echo $$; while [ ! -e {tmp_path}/start ]; do sleep 0.01; done; (setsid "$@" &); sleep 600'
+    job, _ = start_job(["sh", "-c", script, "sh"])
     job.send_signal(signal.SIGSTOP)
-    os.kill(watchdog_id, signal.SIGKILL)
-    job.kill()
-    wait_until(lambda: read_state(worker_id) == "Z", timeout_seconds=2)
+    wait_until(lambda: read_state(job.pid) == "T")
+    (tmp_path / "start").touch()
+    worker_id = int(job.stdout.readline())
+    kill_run_and_watchdog(job)
+    try:
+        wait_until(lambda: read_state(worker_id) == "Z", timeout_seconds=2)
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(worker_id, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("wrapper", ["timeout", "script", "timeout_in_script"])
