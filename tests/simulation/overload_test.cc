@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "client/claims/claim_call.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
 #include "schema/protocol/admin_messages.h"
@@ -133,6 +134,22 @@ TEST_F(SaturatedClusterTest, HoldsARateQuotaOverAllKeepersThroughAFailover) {
   cluster_.get_host("keeper-0").process->pause();
   EXPECT_NEAR(measure_rate(), 500, 50);
   for (const ClosedLoopWriter& writer : writers) EXPECT_EQ(writer.get_last_error(), "");
+}
+
+TEST_F(SaturatedClusterTest, ClaimCallsGetAShareOfARateQuotaBesideAThrottledWriter) {
+  constexpr size_t kStoryCount = 12;  // They are on all keepers.
+  for (size_t index = 0; index < kStoryCount; ++index) call_coordinator(CreateStoryRequest{fmt::format("c/{}", index)});
+  call_coordinator(SetQuotaRequest{"c", {.events_per_second = 500}});
+  const ClosedLoopWriter writer(session_, 100);
+  simulator_.run_for(10s);
+  std::list<ClaimCall> calls;
+  size_t won_count = 0;
+  for (size_t index = 0; index < kStoryCount; ++index) {
+    calls.emplace_back(session_, ClaimRequest{fmt::format("c/{}", index), {"job", "agent"}},
+                       [&](const ClaimResult& claim) { won_count += claim && claim->won ? 1 : 0; });
+  }
+  simulator_.run_for(5s);
+  EXPECT_EQ(won_count, kStoryCount);
 }
 
 TEST_F(SaturatedClusterTest, HoldsARateQuotaAgainstOneLargeBatch) {

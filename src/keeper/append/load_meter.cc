@@ -72,7 +72,11 @@ void LoadMeter::finish_interval(Duration interval) {
     meter.counts = {};
     meter.writer_backlogs.clear();
   }
-  std::erase_if(shards_, [](const auto& element) { return element.second.rates[kRequests] < kMinRequestRate; });
+  std::erase_if(shards_, [](const auto& element) {
+    const Quantities& rates = element.second.rates;
+    // Claim calls are no append requests, but need their share of a quota.
+    return std::max({rates[kRequests], rates[kEvents], rates[kThrottledEvents]}) < kMinRequestRate;
+  });
 }
 
 AppendLoad LoadMeter::make_append_load(const Quantities& rates, uint64_t backlog_event_count) {
