@@ -158,6 +158,26 @@ TEST_F(ClaimRenewalTest, OnlyADeadOwnersLeaseExpiresWithSlowDisks) {
   }
 }
 
+TEST_F(ClaimRenewalTest, OnlyADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart) {
+  create_story();
+  ASSERT_THAT(run_call({.lease = 400ms}), HasVerdict(kApplied));
+  const auto renew_lease = [this] {
+    ASSERT_THAT(run_call({.action = kRenew}, 20s), HasVerdict(kApplied));
+    simulator.run_for(130ms);
+  };
+  const PeriodicTimer rival_timer(session.get_runtime(), 50ms, [this] { start_call({.owner = "second"}, 1s); });
+  for (const DurationRange latency : {DurationRange{1200ms, 1500ms}, {1s, 3s}, {3s, 3s}}) {
+    const std::string claim_id = fmt::format("dead-{}", call_count);
+    for (const NodeEndpoint& keeper : get_route().keepers)
+      cluster.get_host(keeper.name).machine.get_disk().get_faults().job_latency = latency;
+    for (int count = 0; count < 3; ++count) renew_lease();
+    start_call({.claim_id = claim_id, .lease = 3s}, 10s);
+    for (const Timestamp end = simulator.get_time() + 15s; simulator.get_time() < end && !HasFailure();) renew_lease();
+    start_call({.action = kRenew}, 10s);
+    EXPECT_THAT(run_call({.claim_id = claim_id, .owner = "second"}, 2s), HasVerdict(kApplied)) << latency.max;
+  }
+}
+
 struct SmallClaimLimitsTest : ClaimRenewalTest {
   static constexpr int kNonceCount = 300;
 
