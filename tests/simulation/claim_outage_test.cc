@@ -1,5 +1,6 @@
 // Leases, pools and conditions while many jobs run and parts of the cluster fail.
 #include "client/claims/lease_renewer.h"
+#include "node/node.h"
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -279,17 +280,31 @@ TEST_F(ClaimTest, RestartedOwnerKeepsItsLeaseWhileItsPayloadIsUnreadable) {
 }
 
 TEST_F(LeaseRenewerTest, DoesNotCountAnOutageTowardsALaterRefusal) {
+  // As for a revoked token.
+  const auto refuse_renewals = [this](bool is_refused) {
+    const RpcServer::RequestObserver send_refusal = [](std::string_view /*body*/, ReplyChannel& channel) {
+      channel.send_error({ErrorCode::kPermissionDenied, "refused"});
+    };
+    for (Host& host : cluster.get_hosts()) {
+      if (host.role == NodeRole::kKeeper)
+        host.node->get_server().set_request_observer(ChangeClaimRequest::kMethod, is_refused ? send_refusal : nullptr);
+    }
+  };
   ASSERT_TRUE(update_claim(second, ClaimAction::kRenew, {.lease = 10s}));
   simulator.run_for(1s);
   simulator.get_network().isolate_machine("agent-0");
   simulator.run_for(15s);
   ASSERT_TRUE(update_claim(second, ClaimAction::kRenew));
-  // Each renewal is then refused.
-  call_coordinator(DeleteStoryRequest{kStory, call_coordinator(DescribeStoryRequest{kStory}).layout.story.id});
+  refuse_renewals(true);
   simulator.get_network().reconnect_machine("agent-0");
   simulator.run_for(4s);
+  refuse_renewals(false);
+  simulator.run_for(20s);
   ASSERT_FALSE(end);
-  EXPECT_THAT(wait_for_error(), testing::AnyOf(ErrorCode::kExpired, ErrorCode::kNotFound));
+  refuse_renewals(true);
+  simulator.run_for(4s);
+  ASSERT_FALSE(end);
+  EXPECT_EQ(wait_for_error(), ErrorCode::kPermissionDenied);
 }
 
 // The parameter is the claim's first lease.

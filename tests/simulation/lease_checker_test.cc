@@ -151,16 +151,36 @@ TEST_F(LeaseCheckerTest, DetectsOneExtraCheckpoint) {
   expect_violation("checkpoints");
 }
 
-TEST_F(LeaseCheckerTest, DetectsRestartOfALeaseWithoutARenewal) {
+TEST_F(LeaseCheckerTest, DetectsRestartOfALeaseThatNoRenewalExplains) {
   history.has_final_replay = true;
   using enum ClaimEventType;
-  for (const ClaimEventType type : {kTake, kTake, kCheckpoint, kCheckpoint}) {
+  for (const ClaimEventType type : {kTake, kTake, kCheckpoint, kCheckpoint, kCheckpoint}) {
     events.insert({.timestamp = Timestamp(std::chrono::minutes(events.size())),
-                   .content = {.claim_event_type = type, .starts_lease = true}});
+                   .content = {.claim_event_type = type, .claim_generation = 2, .started_lease = 2min}});
   }
   expect_violation("checkpoints");
-  history.leases.push_back({.action = ClaimAction::kRenew, .generation = 2});
+  const LeaseCall renewal{
+      .action = ClaimAction::kRenew, .generation = 2, .timeout = 3min, .call_time = Timestamp(3min)};
+  LeaseCall& call = history.leases.emplace_back(renewal);
   EXPECT_THAT(check_leases(history, events), testing::IsEmpty());
+  const std::vector<std::function<void()>> changes = {[&] { call.generation = 1; },
+                                                      [&] { call.call_time = Timestamp(5min); },
+                                                      [&] {
+                                                        call.timeout = 1s;
+                                                        call.call_time = Timestamp(1min);
+                                                      }};
+  for (const auto& change_call : changes) {
+    SCOPED_TRACE(&change_call - changes.data());
+    change_call();
+    expect_violation("checkpoints");
+    call = renewal;
+  }
+  for (const Duration delay : {1s, 2s}) {  // Half of the lease has not elapsed.
+    StoredEvent early_restart = *events.rbegin();
+    early_restart.timestamp += delay;
+    events.insert(early_restart);
+  }
+  expect_violation("checkpoints");
 }
 
 TEST_F(LeaseCheckerTest, DetectsWinnerWithStaleView) {

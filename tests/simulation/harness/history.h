@@ -26,7 +26,8 @@ struct EventContent {
   std::optional<ClaimEventType> claim_event_type{};
   std::string claim_id{};     // With `claim_event_type`.
   std::string claim_nonce{};  // Likewise.
-  bool starts_lease = false;
+  uint64_t claim_generation = 0;
+  std::optional<Duration> started_lease{};  // Of a claim event that starts its lease.
 
   auto operator<=>(const EventContent&) const = default;
 };

@@ -221,6 +221,41 @@ class LeaseChecker {
   const ClaimStatus* finished_ = nullptr;
 };
 
+// Tells which checkpoints a delayed renewal explains. Each restarts the lease of that renewal's generation, of which
+// half has elapsed. It is stored during the call, or once for each leader that an attempt reaches later.
+class LeaseRestartChecker {
+ public:
+  explicit LeaseRestartChecker(const History& history) : history_(history) {}
+
+  // Requires all claim events, in order.
+  bool is_explained_restart(const StoredEvent& event) {
+    constexpr Duration kMaxClockError = 500ms;
+    const EventContent& content = event.content;
+    if (!content.started_lease) return false;
+    const Timestamp previous_start = std::exchange(start_times_[content.claim_id], event.timestamp);
+    if (content.claim_event_type != ClaimEventType::kCheckpoint ||
+        event.timestamp - previous_start < *content.started_lease / 2)
+      return false;
+    const LeaseCall* late_call = nullptr;
+    for (const LeaseCall& call : history_.leases) {
+      if (call.action != ClaimAction::kRenew || !is_claim_event(event, call) ||
+          call.generation != content.claim_generation || event.timestamp < call.call_time - kMaxClockError)
+        continue;
+      if (event.timestamp <= call.call_time + call.timeout + kMaxClockError) return true;
+      // Only an attempt without a reply can arrive late.
+      const bool may_arrive_late = !call.status || call.leader_count > 1;
+      if (may_arrive_late && late_counts_[&call] < call.leader_count) late_call = &call;
+    }
+    if (late_call != nullptr) ++late_counts_[late_call];
+    return late_call != nullptr;
+  }
+
+ private:
+  const History& history_;
+  std::map<std::string, Timestamp> start_times_;  // By claim id.
+  std::map<const LeaseCall*, size_t> late_counts_;
+};
+
 // A leader stores at most one checkpoint with each event of a call. Only a full load, which follows an accepted loss,
 // a retention and a delayed renewal cause others. No finish needs a reference, because no claim is from an earlier
 // release.
@@ -229,16 +264,12 @@ void check_checkpoint_counts(const History& history, const std::set<StoredEvent>
   if (!history.has_final_replay || history.may_lose_data) return;
   if (history.has_clock_jumps) return;            // Every claim may then seem to approach the cluster's retention.
   std::map<std::string, int64_t> allowed_counts;  // By story.
+  LeaseRestartChecker restarts(history);
   for (const StoredEvent& event : events) {
     const std::optional<ClaimEventType> type = event.content.claim_event_type;
     if (!type || history.may_remove_events(event.story) || history.accepted_loss_stories.contains(event.story))
       continue;
-    const auto is_renewal = [&](const LeaseCall& call) {
-      return call.action == ClaimAction::kRenew && is_claim_event(event, call);
-    };
-    if (type == ClaimEventType::kCheckpoint && event.content.starts_lease &&
-        std::ranges::any_of(history.leases, is_renewal))
-      continue;
+    if (restarts.is_explained_restart(event)) continue;
     int64_t& allowed_count = allowed_counts[event.story];
     allowed_count = type == ClaimEventType::kCheckpoint ? allowed_count - 1 : 1;
     if (allowed_count < 0 || type == ClaimEventType::kFinishReference)

@@ -113,7 +113,8 @@ void RecordedRead::record_event(const Event& event) {
     content.claim_event_type = claim_event->type;
     content.claim_id = claim_event->record.id;
     content.claim_nonce = claim_event->record.nonce;
-    content.starts_lease = claim_event->record.lease && claim_event->record.lease_start == event.timestamp;
+    content.claim_generation = claim_event->record.generation;
+    if (claim_event->record.lease_start == event.timestamp) content.started_lease = claim_event->record.lease;
   }
   call_.events.push_back(
       {.event = {event.timestamp, std::string(event.story), std::string(event.operation_id), std::move(content)},
