@@ -244,8 +244,8 @@ def test_story_accepts_chosen_ids_again_after_its_lost_segments_are_given_up(tmp
 
 
 def test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims(tmp_path):
-    # Once a story has archived events, accept-loss needs a merger.
-    with run_fault_cluster(tmp_path, {"tiers.archive_after": "1h"}, keepers=7) as cluster:
+    # Once a story has merged events, accept-loss needs a merger.
+    with run_fault_cluster(tmp_path, {"tiers.merge_after": "1h"}, keepers=7) as cluster:
 
         def reshard_story(shard_count):
             cluster.run_client_command("story", "reshard", CLAIM_STORY, f"--shards={shard_count}", "--timeout=1m")
