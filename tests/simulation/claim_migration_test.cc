@@ -1,4 +1,6 @@
 // The full load of claims that a release before 0.5.0 has stored.
+#include <gtest/gtest-spi.h>
+
 #include "client/claims/claim_listing.h"
 #include "core/running_time.h"
 #include "metadata/keys.h"
@@ -114,6 +116,18 @@ TEST_F(ClaimMigrationTest, EveryClaimKeepsItsState) {
     EXPECT_THAT(run_call({.action = kFinish, .claim_id = claim_id}), HasVerdict(kApplied)) << claim_id;
   EXPECT_EQ(run_call({.claim_id = "released"}).claim.value().record.generation, 2);
   EXPECT_EQ(run_call({.claim_id = "stale"}).claim.value().record.generation, 1);
+}
+
+// No event records whether the take won, and the event that decides it has expired.
+TEST_F(ClaimMigrationTest, KnownIssueStaleTakeStaysFreeAfterItsRangeHasExpired) {
+  create_story({.retention = 1min});
+  const Timestamp probe_time = append_event({.kind = "probe"});
+  simulator.run_for(40s);
+  append_step("stale", 0, format_condition(probe_time));
+  simulator.run_for(30s);
+  simulate_upgrade();
+  const ClaimState state = get_state("stale");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(state, ClaimState::kFree), "kFree");
 }
 
 TEST_F(ClaimMigrationTest, LoadNeedsNoCallAndLeasesWaitForTheFirst) {

@@ -1,4 +1,6 @@
 // A claim whose lease is paused outlasts its story's retention, whatever else happens before a leader loads it.
+#include <gtest/gtest-spi.h>
+
 #include <array>
 #include <random>
 
@@ -202,6 +204,22 @@ TEST_F(ClaimLossRetentionTest, FullLoadDoesNotReviveAnEndedClaim) {
       [&](auto callback) { session.call_leader(request.partition, request, 10s, callback); }));
   EXPECT_THAT(list_claims().claims, testing::IsEmpty());
   EXPECT_TRUE(is_stored(taken_at));
+}
+
+// Only the lost log had the cutoff that ended the claim.
+TEST_F(ClaimLossRetentionTest, KnownIssueLossOfTheLogRevivesNoEndedClaim) {
+  while (!list_claims().claims.empty()) simulator.run_for(100ms);
+  wipe_keepers();
+  call_coordinator(AcceptStoryLossRequest{kPath});
+  const ListClaimsReply listing = list_claims();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(listing.claims, testing::IsEmpty()), "is empty");
+}
+
+TEST_F(ClaimRetentionTest, KnownIssueFinishedClaimIsNotWonAfterItsEventsHaveExpired) {
+  ASSERT_THAT(run_call({.action = kFinish}), HasVerdict(kApplied));
+  simulator.run_for(3min);
+  const ChangeClaimReply take = run_call({.owner = "second"});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(take, HasVerdict(kTaken)), "take");
 }
 
 // The parameter is the seed of the faults.
