@@ -8,9 +8,19 @@ and each time a claim of a new id was `DATA_LOSS`, with the advice to run that c
 **Cause.** A restore or a `partition reopen` makes a story load its claims from all of its events. If the load meets a pack that is unreadable and not given up,
 `ClaimStore::is_loss_accepted` is false whatever was accepted. The command gives up a pack whose summary exists only if `--object` names it, since it can be copied back.
 
-**Partial fix.** The refusal and the manual now name the steps that end it: copy the object back, or add `--object KEY`.
+**Fix.** Ignoring every unreadable pack would be wrong, since it may hold a lease and may have been lost after the acceptance. A load therefore logs the ranges that it could not read in the shard's record, and
+the next acceptance covers exactly those. After a restore or a reopening, the leader loads once without waiting for the acceptance, so the operator's first command usually suffices. If that load had not ended,
+the refusal's advice to repeat the command is now right.
 
-**Open.** The command still succeeds although claims stay refused, and the refusal leaves the key to `storylog status`. Ignoring the pack would be wrong, since it may hold a lease
-and may have been lost after the acceptance. To fail instead, the command would have to wait for each story's load. Neither was tried.
+The pack is not given up. A claim whose first take or finish is in it stays `DATA_LOSS`, because the summary has those ids, and is held or finished again once the pack is back. For that, the migration stores no
+checkpoint of a claim whose finish is unreadable. A lease whose newest event is in the pack is lost, as in any accepted range.
 
-**Tests.** `MissingPackTest.RefusedClaimNamesTheOptionThatAllowsIt` and `KnownIssueSuccessfulAcceptanceAllowsClaims`.
+| Rejected option | Reason |
+|---|---|
+| Name `--object KEY` in the refusal, which was the first attempt | It gives up events that could be copied back, to allow claims that have nothing to do with them |
+| The command waits for each story's load | Loads run one at a time in each partition, so `'*'` could take hours |
+| The merger checks every pack during the command | It would read millions of objects, which it now skips |
+
+**Cost.** One more load of each story after a loss, which reads only events of the two claim kinds. The shard's record has up to 64 ranges until the claims are migrated.
+
+**Tests.** `MissingPackTest`.

@@ -1,5 +1,6 @@
 #include "claim_bindings.h"
 
+#include "client/threaded/claim_search.h"
 #include "completion_queue.h"
 #include "conversion.h"
 #include "interpreter_lock.h"
@@ -100,6 +101,14 @@ void bind_claims(py::module_& module) {
   module.def("start_claim_listing", [](CompletionQueue& queue, uint64_t token, const Story& story,
                                        const std::optional<TextList>& ids, const ListFields& fields) {
     story.list_claims(ids, make_list_options(fields), queue.make_callback(token));
+  });
+  module.def("search_claims", [](const Client& client, const std::string& path, const ListFields& fields) {
+    const ClaimListOptions options = make_list_options(fields);
+    return convert_result(call_without_gil([&] { return client::search_claims(client, path, options); }));
+  });
+  module.def("start_claim_search", [](CompletionQueue& queue, uint64_t token, const Client& client,
+                                      const std::string& path, const ListFields& fields) {
+    client::search_claims(client, path, make_list_options(fields), queue.make_callback(token));
   });
   py::class_<KeepAlive>(module, "KeepAlive")
       .def(py::init(

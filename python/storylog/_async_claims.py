@@ -65,7 +65,7 @@ class StoryClaims(BaseStoryClaims[_Call[Claim], _Call[ClaimStatus], _Call[ClaimL
         poller = ClaimPoller(convert_ids(operation_ids))
         while True:
             try:
-                if (claimable := poller.handle_listing(await self.list_claims(**poller.arguments))) is not None:
+                if (claimable := poller.handle_listing(await self._poll_claims(**poller.arguments))) is not None:
                     return claimable
             except (UnavailableError, OverloadedError):
                 poller.handle_outage()
@@ -82,6 +82,12 @@ class StoryClaims(BaseStoryClaims[_Call[Claim], _Call[ClaimStatus], _Call[ClaimL
     async def _list_claims(self, operation_ids: list[str] | None, fields: ListFields) -> ClaimList:
         statuses: ClaimList = await self._dispatcher.start_operation(
             _native.start_claim_listing, self._story, operation_ids, fields
+        )
+        return statuses
+
+    async def _search_claims(self, fields: ListFields) -> ClaimList:
+        statuses: ClaimList = await self._dispatcher.start_operation(
+            _native.start_claim_search, self._dispatcher.connection.client, self.path, fields
         )
         return statuses
 

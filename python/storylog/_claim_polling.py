@@ -21,7 +21,7 @@ class ClaimPoller:
 
     def __init__(self, claim_ids: list[str] | None) -> None:
         self.arguments: dict[str, Any] = {"operation_ids": claim_ids}
-        """Those of the next `list_claims` call."""
+        """Those of the next `_poll_claims` call."""
         self.delay_seconds = 0.0
         """To wait before that call."""
         self._unfinished_indexes: dict[str, int] = {}  # The caller's order, by id. The next batch comes first.
@@ -30,7 +30,7 @@ class ClaimPoller:
     def handle_listing(self, statuses: "list[ClaimStatus]") -> "list[ClaimStatus] | None":
         """Return the result of the wait, or None if it continues."""
         if "states" in self.arguments:
-            if len(statuses) == _MAX_SEARCH_COUNT:  # Other released claims fill the page, and may need a replay.
+            if len(statuses) == _MAX_SEARCH_COUNT:  # Other released claims fill the page.
                 self._searched_states = ("expired",)
             self._request_batch(_MIN_BATCH_SIZE, [status.operation_id for status in statuses], delay_seconds=0)
             return None
@@ -52,7 +52,7 @@ class ClaimPoller:
         return None
 
     def handle_outage(self) -> None:
-        if "states" in self.arguments:  # The search may need a merger where a listing by ids does not.
+        if "states" in self.arguments:  # A large search may be refused where a listing by ids is not.
             self._request_batch(_MIN_BATCH_SIZE, [], POLL_INTERVAL_SECONDS)
         self.delay_seconds = POLL_INTERVAL_SECONDS
 

@@ -19,6 +19,7 @@ from ._arguments import (
     convert_time,
 )
 from ._claim_polling import ClaimPoller
+from ._connection import Connection
 from .errors import InvalidArgumentError, LeaseLostError, OverloadedError, StorylogError, UnavailableError
 
 ClaimFields: TypeAlias = tuple[int | None, str | None, list[str], str, bytes | None, int, list[str], str, int]
@@ -219,6 +220,7 @@ def convert_ids(operation_ids: str | Iterable[str] | None) -> list[str] | None:
 class BaseStoryClaims(Generic[_ClaimResult, _StatusResult, _ListResult, _KeepAlive]):
     """The calls of a story that concern claims. Each client adds the I/O."""
 
+    path: str
     _story: _native.Story
 
     def claim(
@@ -301,6 +303,16 @@ class BaseStoryClaims(Generic[_ClaimResult, _StatusResult, _ListResult, _KeepAli
         """
         return self._list_claims(convert_ids(operation_ids), _convert_listing(states, limit, after, timeout))
 
+    def _poll_claims(
+        self, operation_ids: list[str] | None = None, states: Iterable[str] | None = None, limit: int | None = None
+    ) -> _ListResult:
+        """Run a listing of `ClaimPoller`. Its searches need not be exact, because its batches find every claim."""
+        fields = _convert_listing(states, limit, "", DEFAULT_TIMEOUT_SECONDS)
+        return self._list_claims(operation_ids, fields) if states is None else self._search_claims(fields)
+
+    def _search_claims(self, fields: ListFields) -> _ListResult:
+        raise NotImplementedError
+
     def _take_claim(self, operation_id: str, owner: str, fields: ClaimFields) -> _ClaimResult:
         raise NotImplementedError
 
@@ -315,6 +327,8 @@ class BaseStoryClaims(Generic[_ClaimResult, _StatusResult, _ListResult, _KeepAli
 
 
 class StoryClaims(BaseStoryClaims[Claim, ClaimStatus, ClaimList, contextlib.AbstractContextManager[None]]):
+    _connection: Connection
+
     def wait_for_claimable(self, operation_ids: str | Iterable[str]) -> list[ClaimStatus]:
         """Wait, also through outages, until some of these claims are free or expired, and return those.
 
@@ -323,7 +337,7 @@ class StoryClaims(BaseStoryClaims[Claim, ClaimStatus, ClaimList, contextlib.Abst
         poller = ClaimPoller(convert_ids(operation_ids))
         while True:
             try:
-                if (claimable := poller.handle_listing(self.list_claims(**poller.arguments))) is not None:
+                if (claimable := poller.handle_listing(self._poll_claims(**poller.arguments))) is not None:
                     return claimable
             except (UnavailableError, OverloadedError):
                 poller.handle_outage()
@@ -337,6 +351,9 @@ class StoryClaims(BaseStoryClaims[Claim, ClaimStatus, ClaimList, contextlib.Abst
 
     def _list_claims(self, operation_ids: list[str] | None, fields: ListFields) -> ClaimList:
         return _native.list_claims(self._story, operation_ids, fields)
+
+    def _search_claims(self, fields: ListFields) -> ClaimList:
+        return _native.search_claims(self._connection.client, self.path, fields)
 
     @contextlib.contextmanager
     def _keep_alive(self, holder: HolderFields, on_lost: Callable[[], object] | None) -> Iterator[None]:

@@ -1,6 +1,7 @@
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
 #include "http/routes.h"
+#include "http/token_monitor.h"
 #include "http/write_guard.h"
 #include "json/claim_json.h"
 #include "json/json_forms.h"
@@ -10,6 +11,8 @@ namespace storylog::http {
 namespace {
 
 constexpr size_t kMaxBodyBytes = kMiB;
+// The event loop formats this much at a time, once the client has received all but this much.
+constexpr size_t kChunkBytes = 64 * kKiB;
 
 class ClaimHandler final : public RequestHandler {
  public:
@@ -46,21 +49,58 @@ class ClaimHandler final : public RequestHandler {
   std::optional<ClaimCall> operation_;
 };
 
+// Holds the payloads of one part of the list at a time. The verdict therefore follows the items.
 class ClaimListHandler final : public RequestHandler {
  public:
   ClaimListHandler(Call& call, std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options)
-      : listing_(call.get_session(), call.source, std::move(operation_ids), std::move(options),
-                 [&response = call.response](const ClaimListResult& statuses) {
-                   if (!statuses) return response.send_error(statuses.error());
-                   json::array claims;
-                   for (const ClaimStatus& status : *statuses) claims.push_back(encode_claim_status(status));
-                   json::object reply = encode_claim_list_verdict(*statuses);
-                   reply["items"] = std::move(claims);
-                   response.send_json(Status::kOk, reply);
-                 }) {}
+      : response_(call.response), token_monitor_(call, std::bind_front(&ClaimListHandler::refuse_token, this)) {
+    listing_.emplace(call.get_session(), call.source, std::move(operation_ids), std::move(options),
+                     std::bind_front(&ClaimListHandler::handle_part, this), ClaimListing::Mode::kInParts);
+  }
 
  private:
-  ClaimListing listing_;
+  void handle_part(ClaimListResult part) {
+    if (!part) return response_.send_error(part.error());
+    part_ = std::move(*part);
+    part_index_ = 0;
+    if (response_.has_started()) return send_chunk({});
+    response_.start_stream(Status::kOk, "application/json");
+    send_chunk(R"({"items":[)");
+  }
+
+  void send_chunk(std::string chunk) {
+    for (; part_index_ < part_.size() && chunk.size() < kChunkBytes; ++part_index_) {
+      if (std::exchange(has_items_, true)) chunk += ',';
+      chunk += serialize_json(encode_claim_status(part_[part_index_]));
+    }
+    const bool is_part_sent = part_index_ == part_.size();
+    const bool is_last = is_part_sent && !listing_->has_more_parts();
+    if (is_last) chunk += "]," + serialize_json(encode_claim_list_verdict(part_)).substr(1) + '\n';
+    if (!chunk.empty()) response_.write_chunk(std::move(chunk));
+    token_monitor_.record_output();
+    if (is_last) {
+      token_monitor_.stop_checks();
+      return response_.finish_stream();
+    }
+    response_.wait_for_drain(kChunkBytes, [this, is_part_sent] {
+      if (!listing_) return;
+      if (!is_part_sent) return send_chunk({});
+      part_.clear();
+      listing_->read_next_part();
+    });
+  }
+
+  void refuse_token(const Error& /*error*/) {
+    listing_.reset();
+    response_.abort_stream();
+  }
+
+  ResponseWriter& response_;
+  TokenMonitor token_monitor_;
+  std::optional<ClaimListing> listing_;  // Absent once the token is refused.
+  ClaimList part_;
+  size_t part_index_ = 0;  // Of the next status to send.
+  bool has_items_ = false;
 };
 
 RouteResult start_claim(ClaimAction action, Call& call) {

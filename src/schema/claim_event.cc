@@ -47,9 +47,9 @@ struct PayloadMembers {
   LegacyClaimStep legacy;
 };
 
-std::string format_step_id(std::string_view claim_id, uint64_t number) {
+std::string format_step_id(std::string_view claim_id, const auto& step) {
   const Hash128 hash = compute_hash128(claim_id);
-  return fmt::format("{}{:016x}{:016x}/{}", kClaimStepPrefix, hash.high, hash.low, number);
+  return fmt::format("{}{:016x}{:016x}/{}", kClaimStepPrefix, hash.high, hash.low, step);
 }
 
 bool is_take(ClaimEventType type) { return type == ClaimEventType::kTake || type == ClaimEventType::kPendingTake; }
@@ -222,6 +222,8 @@ std::string_view get_claim_event_kind(ClaimEventType type) {
 }
 
 std::string format_finish_id(std::string_view claim_id) { return format_step_id(claim_id, 0); }
+
+std::string format_release_id(std::string_view claim_id) { return format_step_id(claim_id, "release"); }
 
 std::string encode_claim_event(const ClaimEvent& event, std::string_view operation_id, Timestamp timestamp) {
   STORYLOG_CHECK(!event.legacy);

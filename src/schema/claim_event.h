@@ -43,6 +43,8 @@ class ClaimEvent {
 std::string_view get_claim_event_kind(ClaimEventType type);
 // Returns the id of the event that finishes the claim, or that refers to its finish.
 std::string format_finish_id(std::string_view claim_id);
+// Returns the id of the release that lets a lookup tell that an unleased first take no longer holds the state.
+std::string format_release_id(std::string_view claim_id);
 
 // Returns the payload of the event with `operation_id` at `timestamp`. Requires that `event.legacy` is absent.
 std::string encode_claim_event(const ClaimEvent& event, std::string_view operation_id, Timestamp timestamp);

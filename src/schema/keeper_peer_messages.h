@@ -32,12 +32,13 @@ struct ShardInheritance {
   Duration max_id_lead{};
   Timestamp unknown_id_lead_through;
   Timestamp paused_leases_from;
+  Timestamp revoked_bounds_through;
 
   STORYLOG_FIELDS((1, predecessor), (2, floor), (3, min_stamp), (4, trimmed_through), (5, highest_future_id_time),
                   (6, ids_expired_through), (7, min_retention), (8, highest_bound), (16, is_window_narrow),
                   (20, lost_through), (21, accepted_loss_through), (22, lost_events_pending_at), (23, last_loss_at),
                   (24, loss_accepted_at), (100, claims), (110, max_id_lead), (111, unknown_id_lead_through),
-                  (205, paused_leases_from))
+                  (205, paused_leases_from), (206, revoked_bounds_through))
 };
 
 struct TransferShardReply {

@@ -1,6 +1,4 @@
 // The keepers' side of claims: retries, loads, the lease clock, conditions and pools.
-#include <gtest/gtest-spi.h>
-
 #include "client/claims/claim_listing.h"
 #include "runtime/periodic_timer.h"
 #include "schema/keeper_peer_messages.h"
@@ -552,6 +550,24 @@ struct SmallClaimTableTest : ClaimLeaderTest {
           small.node_options.keeper.claim_table_bytes = 6 * kKiB;
           return small;
         }()) {}
+
+  ClaimList run_listing(std::optional<std::vector<std::string>> claim_ids, const ClaimListOptions& options = {},
+                        ClaimListing::Mode mode = ClaimListing::Mode::kWhole) {
+    std::optional<ClaimListing> listing;
+    return *wait_for_result<ClaimList>(
+        [&](auto callback) { listing.emplace(session, kPath, claim_ids, options, callback, mode); });
+  }
+
+  void take_and_release_claims(int count, std::optional<Duration> lease, std::string_view id_prefix = {}) {
+    for (int index = 0; index < count; ++index) {
+      const std::string claim_id = fmt::format("{}{}", id_prefix, index);
+      const ChangeClaimReply take = run_call({.claim_id = claim_id, .lease = lease});
+      ASSERT_THAT(take, HasVerdict(kApplied));
+      ASSERT_THAT(
+          run_call({.action = kRelease, .claim_id = claim_id, .generation = take.claim.value().record.generation}),
+          HasVerdict(kApplied));
+    }
+  }
 };
 
 TEST_F(SmallClaimTableTest, ReleasedClaimsAreEvictedButStayListedAndRepeatNoGeneration) {
@@ -581,14 +597,78 @@ TEST_F(SmallClaimTableTest, ReleasedClaimsAreEvictedButStayListedAndRepeatNoGene
   EXPECT_TRUE(free_claims.complete);
 }
 
-TEST_F(SmallClaimTableTest, KnownIssueReleasedClaimsWithoutALeaseFillTheTable) {
+TEST_F(SmallClaimTableTest, SearchReadsOnlyTheTableAfterAnEviction) {
   create_story();
   simulator.run_for(1s);
-  for (int index = 0; index < 10; ++index) {
-    for (const ClaimAction action : {kTake, kRelease})
-      ASSERT_THAT(run_call({.action = action, .claim_id = std::to_string(index)}), HasVerdict(kApplied));
+  take_and_release_claims(20, 1h);
+  simulator.run_for(10s);  // The keepers trim the events.
+  isolate_mergers();
+  const ClaimList free_claims =
+      run_listing(std::nullopt, {.states = {ClaimState::kFree}}, ClaimListing::Mode::kTableOnly);
+  EXPECT_EQ(free_claims.size(), list_claims().claims.size());
+  EXPECT_THAT(free_claims, testing::Contains(testing::Field(&ClaimStatus::operation_id, "19")));
+  EXPECT_FALSE(free_claims.complete);
+}
+
+TEST_F(SmallClaimTableTest, ReleasedClaimsWithoutALeaseAreEvictedAndStayFree) {
+  create_story();
+  simulator.run_for(1s);
+  ASSERT_THAT(run_call({.claim_id = "held"}), HasVerdict(kApplied));
+  for (int round = 0; round < 2; ++round) {  // The second round's releases have generated ids.
+    ASSERT_NO_FATAL_FAILURE(take_and_release_claims(10, std::nullopt));
+    ASSERT_LT(list_claims().claims.size(), 5);
+    simulator.run_for(10s);
+    kill_leader();
+    const ClaimList statuses = run_listing(std::vector<std::string>{"0", "held"});
+    EXPECT_EQ(statuses.at(0).state, ClaimState::kFree);
+    EXPECT_EQ(statuses.at(1).state, ClaimState::kHeld);
+    EXPECT_TRUE(statuses.complete);
+    EXPECT_EQ(run_listing(std::nullopt, {.states = {ClaimState::kFree}}).size(), 10);
+    EXPECT_EQ(run_listing(std::nullopt, {.states = {ClaimState::kHeld}}).size(), 1);
+    EXPECT_THAT(run_call({.action = kFinish, .claim_id = "0"}), HasClaimError(ErrorCode::kLeaseLost));
+    EXPECT_THAT(run_call({.claim_id = "held", .owner = "second"}), HasVerdict(kTaken));
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied)), "which is its limit");
+  EXPECT_THAT(run_call({.lease = 1h}), HasVerdict(kApplied));
+  EXPECT_GT(run_call({.claim_id = "0"}).claim.value().record.generation, 2);
+  EXPECT_THAT(run_call({.claim_id = "0", .owner = "second"}), HasVerdict(kTaken));
+  EXPECT_EQ(run_listing(std::vector<std::string>{"0"}).at(0).state, ClaimState::kHeld);
+}
+
+TEST_F(SmallClaimTableTest, ReleaseOfAnExpiredTakeFreesNoLaterTake) {
+  create_story({.retention = 30s});
+  simulator.run_for(1s);
+  ASSERT_THAT(run_call({}), HasVerdict(kApplied));
+  simulator.run_for(20s);
+  ASSERT_THAT(run_call({.action = kRelease}), HasVerdict(kApplied));
+  take_and_release_claims(10, 1s);
+  simulator.run_for(15s);
+  const ClaimRecord take = run_call({.payload = "payload"}).claim.value().record;
+  ASSERT_EQ(take.payload_id, "job");  // The take has the claim's id again.
+  kill_leader();
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kTaken));
+  EXPECT_EQ(run_listing(std::vector<std::string>{"job"}).at(0).state, ClaimState::kHeld);
+  ASSERT_THAT(run_call({.action = kRelease, .generation = take.generation}), HasVerdict(kApplied));
+  take_and_release_claims(10, 1s, "later-");
+  EXPECT_EQ(run_listing(std::vector<std::string>{"job"}).at(0).state, ClaimState::kFree);
+  EXPECT_THAT(run_call({.owner = "second"}), HasVerdict(kApplied));
+}
+
+TEST_F(SmallClaimTableTest, ClientOfRelease050GetsNoCompleteStatusOfAnEvictedClaimWithoutALease) {
+  create_story();
+  simulator.run_for(1s);
+  take_and_release_claims(10, std::nullopt);
+  Runtime& process = simulator.start_process("old-agent");
+  process.set_supported_versions({kBaseClusterVersion, kBaseClusterVersion});
+  Session old_session(process, cluster.get_coordinators());
+  const auto get_lost_through = [&](const std::string& claim_id) {
+    const ListClaimsRequest request{get_shard().partition, get_shard().id, {claim_id}};
+    return wait_for_result<ListClaimsReply>([&](auto callback) {
+             old_session.get_rpc_client().call(get_route().keepers.front().address, request, 10s, callback);
+           })
+        ->lost_through;
+  };
+  EXPECT_GT(get_lost_through("0"), replay_events().back().timestamp);
+  EXPECT_EQ(get_lost_through("9"), Timestamp());
 }
 
 TEST_F(SmallClaimTableTest, FullTableRefusesOnlyNewClaimsAndSurvivesItsEviction) {

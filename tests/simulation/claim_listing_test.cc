@@ -1,4 +1,5 @@
 // Listings of claims, and their verdicts.
+#include "client/read/shared_read_state.h"
 #include "simulation/claim_fixture.h"
 
 namespace storylog::simulation {
@@ -35,6 +36,60 @@ struct ClaimListingTest : ClaimTest {
     return claim_ids;
   }
 };
+
+struct ClaimPartsTest : ClaimListingTest {
+  static constexpr size_t kFinishedCount = 600;
+
+  ClaimPartsTest() {
+    for (size_t index = 0; index < kFinishedCount; ++index) {
+      claim_id = fmt::format("many-{:03}", (index * 7) % kFinishedCount);
+      EXPECT_TRUE(take_claim(first, "first")->won);
+      EXPECT_TRUE(update_claim(first, ClaimAction::kFinish, {.payload = claim_id + std::string(32 * kKiB, 'x')}));
+    }
+  }
+
+  // Joins the parts, and records their largest size and the largest charge.
+  ClaimListResult list_in_parts(const ClaimListOptions& options = {}) {
+    std::optional<ClaimListResult> part;
+    ClaimListing listing(
+        second, kStory, std::nullopt, options, [&](ClaimListResult result) { part = std::move(result); },
+        ClaimListing::Mode::kInParts);
+    for (ClaimList list;; listing.read_next_part()) {
+      simulator.run_until([&] { return part.has_value(); });
+      const ClaimListResult result = std::exchange(part, std::nullopt).value();
+      if (!result) return result;
+      max_part_size = std::max(max_part_size, result->size());
+      max_charged_bytes = std::max<size_t>(max_charged_bytes, charged_bytes);
+      list.insert(list.end(), result->begin(), result->end());
+      list.complete = result->complete;
+      if (!listing.has_more_parts()) return list;
+    }
+  }
+
+  std::atomic<size_t>& charged_bytes = second.get_read_state().budget->selected_bytes;
+  size_t max_part_size = 0;
+  size_t max_charged_bytes = 0;
+};
+
+TEST_F(ClaimPartsTest, PartsEqualTheWholeListAndCountTowardsTheBudget) {
+  const ClaimListResult whole_list = list_claims(std::nullopt);
+  const ClaimListResult list = list_in_parts();
+  ASSERT_EQ(list_ids(list), list_ids(whole_list));
+  EXPECT_TRUE(list->complete);
+  EXPECT_TRUE(std::ranges::equal(*list, *whole_list, {}, &ClaimStatus::result, &ClaimStatus::result));
+  EXPECT_LT(max_part_size, kFinishedCount / 2);
+  EXPECT_GT(max_charged_bytes, 16 * kMiB);
+  EXPECT_EQ(charged_bytes, 0);
+
+  charged_bytes = ReadBudget::kCapacityBytes;
+  EXPECT_EQ(list_in_parts().error().code, ErrorCode::kOverloaded);
+  EXPECT_EQ(list_in_parts({.limit = 100}).error().code, ErrorCode::kOverloaded);
+  const ClaimListResult page = list_in_parts({.limit = 3, .after = "many-100"});
+  EXPECT_THAT(list_ids(page), ElementsAre("many-101", "many-102", "many-103"));
+  EXPECT_FALSE(page->complete);
+  EXPECT_TRUE(list_in_parts({.limit = 3, .after = "many-596"})->complete);
+  EXPECT_EQ(charged_bytes.exchange(0), ReadBudget::kCapacityBytes);
+}
 
 TEST_F(ClaimListingTest, SelectsByStateBeforeAndAfterASplit) {
   for (const uint32_t shard_count : {1, 3}) {

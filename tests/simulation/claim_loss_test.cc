@@ -1,4 +1,6 @@
 // Claims whose steps are lost with the keepers' logs or the mergers' files.
+#include <list>
+
 #include "schema/merger_messages.h"
 #include "simulation/claim_fixture.h"
 #include "simulation/harness/cluster_operator.h"
@@ -90,6 +92,51 @@ TEST_P(ClaimLossTest, LostGenerationDoesNotRepeatAfterACallOfTheSurvivingOwner) 
   const ClaimResult take = take_claim(start_session(), "second");
   ASSERT_TRUE(take->won);
   EXPECT_GT(take->generation, lost_generation);
+}
+
+TEST_P(ClaimLossTest, LostFencePermitsNoEventAfterTheNextTake) {
+  claim_id = "fenced";
+  const auto append_events = [this](std::list<StoryWriter>& writers) {
+    std::vector<std::optional<ErrorCode>> errors;
+    for (StoryWriter& writer : writers) {
+      writer.append_event({}, [&](const AppendResult& result) {
+        errors.push_back(result ? std::nullopt : std::optional(result.error().code));
+      });
+    }
+    EXPECT_TRUE(simulator.run_until([&] { return errors.size() == writers.size(); }));
+    return errors;
+  };
+  const auto create_writers = [this](Session& session, const ClaimResult& take) {
+    std::list<StoryWriter> writers;  // Each sends to one shard.
+    const ClaimHolder holder{claim_id, take->owner, take->generation};
+    while (writers.size() < 8)
+      writers.emplace_back(session, kStory, StoryWriterOptions{.timeout = 1min, .claim = holder});
+    return writers;
+  };
+  std::list<StoryWriter> former_writers = create_writers(first, take_claim(first, "first", {.lease = 1min}));
+  ASSERT_THAT(append_events(former_writers), testing::Each(std::nullopt));
+  lose_all_logs();
+  const ClaimResult take = take_claim(start_session(), "second", {.lease = 1s});
+  ASSERT_TRUE(take->won);
+
+  const Timestamp start = simulator.get_time();
+  std::list<StoryWriter> writers = create_writers(second, take);
+  EXPECT_THAT(append_events(writers), testing::Each(std::nullopt));
+  EXPECT_LT(simulator.get_time() - start, 1s);
+  EXPECT_THAT(append_events(former_writers), testing::Each(testing::Ne(std::nullopt)));
+}
+
+TEST_P(ClaimLossTest, FencedWriterOfASurvivingClaimContinuesAfterALoss) {
+  ASSERT_TRUE(update_claim(first, ClaimAction::kRenew, {.lease = 1min}));
+  lose_merged_files();
+  StoryWriter writer(first, kStory, {.timeout = 2s, .claim = ClaimHolder{claim_id, "first", 1}});
+  for (const bool accepts_loss : {false, true}) {
+    if (accepts_loss) call_coordinator(AcceptStoryLossRequest{kStory});
+    std::optional<AppendResult> result;
+    writer.append_event({}, [&](const AppendResult& appended) { result = appended; });
+    simulator.run_until([&] { return result.has_value(); });
+    EXPECT_TRUE(result.value()) << result.value().error().message;
+  }
 }
 
 TEST_P(ClaimLossTest, OwnerWithAbandonedSegmentsDoesNotEvictTheNewOwner) {

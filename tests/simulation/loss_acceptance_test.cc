@@ -1,6 +1,5 @@
 // An operator's acceptance applies to the losses before it, and to no later one.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
@@ -688,7 +687,7 @@ TEST_F(SlowAcceptanceTest, PassOverAllStoriesMayOutlastEachAttempt) {
   EXPECT_TRUE(result) << result.error().message;
 }
 
-// The archive lacks a pack that has no claim, but has its summary. The loss of a log makes the story load all claims.
+// The archive lacks a pack, but has its summary. The loss of a log makes the story load all claims.
 class MissingPackTest : public LossAcceptanceTest {
  protected:
   MissingPackTest() : LossAcceptanceTest(make_scenario()) {}
@@ -705,40 +704,65 @@ class MissingPackTest : public LossAcceptanceTest {
     return scenario;
   }
 
+  // The first pack has the take of "finished". The second has its finish, and the take of "held".
   void SetUp() override {
     ASSERT_TRUE(call_coordinator(CreateStoryRequest{kStory}));
-    append_to_every_shard();
+    ASSERT_TRUE(run_operation(session_, {kStory, {"finished", "first"}, ClaimAction::kTake, {.lease = 1s}})->won);
+    simulator_.run_for(30s);
+    ASSERT_TRUE(run_operation(session_, {kStory, {"finished", "first", 1}, ClaimAction::kFinish}));
+    ASSERT_TRUE(run_claim("held", "first")->won);
     simulator_.run_for(30s);
     const StoryId story = call_coordinator(ResolveStoryRequest{kStory})->layout.story.id;
-    auto& objects = simulator_.get_object_store().get_objects();
-    for (const auto& [key, object] : objects) {
+    for (const auto& [key, object] : objects_) {
       const std::optional<Extent> pack = parse_pack_key(key);
-      if (pack && pack->pack_story == story && key.ends_with(".pack")) pack_key_ = key;
+      if (pack && pack->pack_story == story && key.ends_with(".pack")) pack_keys_.push_back(key);
     }
-    ASSERT_EQ(objects.erase(pack_key_), 1);
+    ASSERT_EQ(pack_keys_.size(), 2);
+    missing_pack_ = objects_.extract(pack_keys_[1]);
     wipe_nodes({"merger-0", "merger-1"});
     wipe_nodes(list_members(list_shards().front().partition));
     ASSERT_TRUE(operator_.reopen_partitions(2min));
     simulator_.run_for(30s);
-    ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
   }
 
-  std::string pack_key_;
+  void expect_data_loss(const std::string& claim_id) {
+    const ClaimResult result = run_claim(claim_id, "second");
+    EXPECT_TRUE(!result && result.error().code == ErrorCode::kDataLoss) << claim_id;
+  }
+
+  std::map<std::string, std::string>& objects_ = simulator_.get_object_store().get_objects();
+  std::vector<std::string> pack_keys_;
+  std::map<std::string, std::string>::node_type missing_pack_;
 };
 
-// See journal/bugs/claims-refused-after-acceptance.md.
-TEST_F(MissingPackTest, KnownIssueSuccessfulAcceptanceAllowsClaims) {
-  const ClaimResult result = run_claim("new", "owner");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(result) << result.error().message, "may have been won already");
+TEST_F(MissingPackTest, AcceptanceAllowsAllClaimsButThoseOfThePack) {
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  EXPECT_EQ(count_won_claims("new", "owner"), kClaimCount);
+  simulator_.run_for(5s);
+  for (const char* claim_id : {"finished", "held"}) expect_data_loss(claim_id);
+
+  objects_.insert(std::move(missing_pack_));
+  simulator_.run_for(30s);
+  EXPECT_EQ(run_claim("finished", "second")->state, ClaimState::kFinished);
+  EXPECT_EQ(run_claim("held", "second")->owner, "first");
 }
 
-TEST_F(MissingPackTest, RefusedClaimNamesTheOptionThatAllowsIt) {
-  const ClaimResult refusal = run_claim("refused", "owner");
-  ASSERT_FALSE(refusal);
-  EXPECT_THAT(refusal.error().message, testing::HasSubstr("--object KEY"));
+TEST_F(MissingPackTest, AcceptanceCoversNoPackThatNoLoadHadFoundUnreadable) {
+  ASSERT_EQ(objects_.erase(pack_keys_[0]), 1);
+  wipe_nodes({"merger-0", "merger-1"});
+  simulator_.run_for(10s);
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
+  expect_data_loss("refused");
 
-  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{.path = kStory, .object_keys = {pack_key_}}));
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{kStory}));
   EXPECT_EQ(count_won_claims("new", "owner"), kClaimCount);
+}
+
+TEST_F(MissingPackTest, AcceptanceThatNamesThePackFreesItsClaims) {
+  expect_data_loss("refused");
+  ASSERT_TRUE(call_coordinator(AcceptStoryLossRequest{.path = kStory, .object_keys = {pack_keys_[1]}}));
+  EXPECT_EQ(count_won_claims("new", "owner"), kClaimCount);
+  EXPECT_TRUE(run_claim("held", "second")->won);
 }
 
 // Loses etcd, the coordinators' disks and both copies of merged files that the archive's mirror does not name yet.

@@ -2,11 +2,18 @@
 
 #include <algorithm>
 
+#include "client/read/shared_read_state.h"
 #include "client/write/append_outcome.h"
+#include "core/logging.h"
 #include "core/names.h"
 
 namespace storylog {
 namespace {
+
+constexpr size_t kMaxPartClaimCount = 256;
+// A listing in parts reads further payloads again, by id.
+constexpr size_t kMaxKnownPayloadBytes = 16 * kMiB;
+constexpr size_t kClaimBytes = 640;  // An estimate for a record or a known payload's key, with the nodes.
 
 bool may_follow_lost_story(const StoryLayout& layout) {
   return layout.story.may_repeat_claims &&
@@ -17,14 +24,19 @@ bool may_follow_lost_story(const StoryLayout& layout) {
 
 ClaimListing::ClaimListing(Session& session, std::string story_path,
                            std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options,
-                           Callback<ClaimList> callback)
+                           Callback<ClaimList> callback, Mode mode)
     : session_(session),
       story_path_(std::move(story_path)),
       operation_ids_(std::move(operation_ids)),
       options_(std::move(options)),
+      mode_(mode),
       callback_(std::move(callback)),
       payloads_(session, story_path_) {
   session_.get_runtime().post_task(scope_.bind([this] { start_listing(); }));
+}
+
+ClaimListing::~ClaimListing() {
+  if (charged_bytes_ > 0) session_.get_read_state().budget->selected_bytes -= charged_bytes_;
 }
 
 Result<void> ClaimListing::validate_request() const {
@@ -73,7 +85,10 @@ void ClaimListing::handle_table_page(Result<ListClaimsReply> page) {
     may_be_lost_story_ = page.error().code == ErrorCode::kDataLoss;
     return build_list();
   }
-  if (page->has_evicted_claims && !operation_ids_ && is_selected(ClaimState::kFree) &&
+  has_evicted_claims_ |= page->has_evicted_claims;
+  has_unleased_claims_ |= page->has_unleased_claims;
+  if (has_evicted_claims_ && !operation_ids_ && mode_ != Mode::kTableOnly &&
+      (is_selected(ClaimState::kFree) || (is_selected(ClaimState::kHeld) && has_unleased_claims_)) &&
       !std::exchange(replays_releases_, true)) {
     table_claims_.clear();
     return read_table_page();
@@ -84,9 +99,9 @@ void ClaimListing::handle_table_page(Result<ListClaimsReply> page) {
   session_.raise_min_timestamp(end_);
   expired_through_ = std::max(expired_through_, page->expired_through);
   lost_through_ = std::max(lost_through_, page->lost_through);
-  has_unleased_claims_ |= page->has_unleased_claims;
   pending_ids_.insert(page->pending_claim_ids.begin(), page->pending_claim_ids.end());
   for (const ReportedClaim& claim : page->claims) table_claims_.emplace(claim.record.id, claim);
+  if (!try_charge_memory()) return;
   if (!unrequested_ids_.empty()) return read_table_page();
   if (!page->has_more || operation_ids_ || page->claims.empty()) return read_events();
   const auto is_listed = [this](const auto& entry) { return is_selected(entry.second.state); };
@@ -97,11 +112,14 @@ void ClaimListing::handle_table_page(Result<ListClaimsReply> page) {
 }
 
 void ClaimListing::read_events() {
+  if (mode_ == Mode::kTableOnly) return build_list();
   ReplayOptions options{.end = end_, .timeout = options_.timeout};
   if (operation_ids_) {
     std::set<std::string> event_ids;
     for (const std::string& claim_id : *operation_ids_) {
-      if (!table_claims_.contains(claim_id)) event_ids.insert({claim_id, format_finish_id(claim_id)});
+      if (table_claims_.contains(claim_id)) continue;
+      event_ids.insert({claim_id, format_finish_id(claim_id)});
+      if (has_evicted_claims_ && has_unleased_claims_) event_ids.insert(format_release_id(claim_id));
     }
     if (event_ids.empty()) return build_list();
     options.operation_ids.emplace(event_ids.begin(), event_ids.end());
@@ -117,9 +135,13 @@ void ClaimListing::read_events() {
 }
 
 void ClaimListing::handle_event(const Event& event) {
+  if (is_over_budget_) return;
   std::optional<ClaimEvent> decoded = decode_claim_event(event);
-  if (operation_ids_ && (!decoded || (decoded->record.id != event.operation_id &&
-                                      format_finish_id(decoded->record.id) != event.operation_id))) {
+  const bool is_release = decoded && decoded->type == ClaimEventType::kRelease &&
+                          (replays_releases_ || format_release_id(decoded->record.id) == event.operation_id);
+  if (operation_ids_ && !is_release &&
+      (!decoded ||
+       (decoded->record.id != event.operation_id && format_finish_id(decoded->record.id) != event.operation_id))) {
     id_conflicts_.emplace(event.operation_id,
                           make_error(ErrorCode::kOperationIdConflict,
                                      "operation_id {:?} belongs to an event of kind {:?} that is not a claim",
@@ -128,72 +150,155 @@ void ClaimListing::handle_event(const Event& event) {
   }
   if (!decoded) return;
   const ClaimRecord& record = decoded->record;
-  if (record.id <= options_.after || (last_read_id_ && record.id > *last_read_id_)) return;
+  if (record.id <= options_.after || (last_read_id_ && record.id > *last_read_id_) ||
+      (last_event_id_ && record.id > *last_event_id_))
+    return;
   // With a limit, most of the payloads would only take up memory.
-  if (!options_.limit && decoded->payload)
+  if (!options_.limit && decoded->payload &&
+      (mode_ != Mode::kInParts || known_payload_bytes_ < kMaxKnownPayloadBytes)) {
+    known_payload_bytes_ += kClaimBytes + decoded->payload->size();
     payloads_.add_payload(std::string(event.operation_id), event.timestamp, decoded->payload);
+  }
   const bool is_finish = record.phase == ClaimPhase::kFinished && event.operation_id == format_finish_id(record.id);
-  const bool is_release = replays_releases_ && decoded->type == ClaimEventType::kRelease;
   if ((!is_finish && !is_release && !is_unleased_first_take(*decoded, event.operation_id)) ||
       record.updated_at < expired_through_)
     return;
   const ClaimState unfinished_state = is_release ? ClaimState::kFree : ClaimState::kHeld;
+  if (is_finish && !operation_ids_ && !is_selected(ClaimState::kFinished)) {
+    event_claims_.erase(record.id);
+    return;
+  }
   ReportedClaim& claim = event_claims_[record.id];
-  if (record.updated_at >= claim.record.updated_at)
-    claim = {record, is_finish ? ClaimState::kFinished : unfinished_state};
+  if (record.updated_at < claim.record.updated_at) return;
+  finished_count_ -= claim.state == ClaimState::kFinished ? 1 : 0;
+  finished_count_ += is_finish ? 1 : 0;
+  claim = {record, is_finish ? ClaimState::kFinished : unfinished_state};
+  // Only a claim's first release has that id, so its generation may be outdated.
+  if (operation_ids_ && is_release) claim.record.generation = 0;
+  if (!operation_ids_ && options_.limit && is_selected(ClaimState::kFinished)) trim_event_claims();
+  try_charge_memory();
+}
+
+void ClaimListing::trim_event_claims() {
+  // The state of an unfinished claim may still change.
+  const auto count_selected = [this] { return options_.states.empty() ? event_claims_.size() : finished_count_; };
+  while (count_selected() > 1 && count_selected() - 1 > options_.limit.value()) {
+    finished_count_ -=
+        event_claims_.extract(std::prev(event_claims_.end())).mapped().state == ClaimState::kFinished ? 1 : 0;
+    last_event_id_ = event_claims_.rbegin()->first;
+  }
+}
+
+bool ClaimListing::try_charge_memory(size_t part_bytes) {
+  const size_t size_bytes =
+      kClaimBytes * (table_claims_.size() + event_claims_.size()) + known_payload_bytes_ + part_bytes;
+  if (mode_ != Mode::kInParts || size_bytes <= charged_bytes_) return true;
+  const size_t added_bytes = size_bytes - std::exchange(charged_bytes_, size_bytes);
+  const size_t total_bytes = session_.get_read_state().budget->selected_bytes += added_bytes;
+  if (total_bytes <= ReadBudget::kCapacityBytes || size_bytes <= ReadAllowance::kBaseBytes || has_sent_part_)
+    return true;
+  is_over_budget_ = true;
+  session_.get_runtime().post_task(scope_.bind([this] {
+    reader_.reset();
+    finish_listing(
+        make_error(ErrorCode::kOverloaded,
+                   "the concurrent listings of claims, summaries and selective replays hold more than {} MiB; "
+                   "page through the claims with limit and after",
+                   ReadBudget::kCapacityBytes / kMiB));
+  }));
+  return false;
 }
 
 void ClaimListing::handle_lost_ranges(const Result<std::vector<LostRange>>& lost_ranges) {
+  if (is_over_budget_) return;
   if (!lost_ranges) return finish_listing(lost_ranges.error());
   for (const LostRange& range : *lost_ranges) lost_through_ = std::max(lost_through_, range.end);
   build_list();
 }
 
-const ReportedClaim* ClaimListing::find_claim(const std::string& claim_id) const {
+const ReportedClaim* ClaimListing::find_claim(std::string_view claim_id) const {
   for (const auto* claims : {&table_claims_, &event_claims_}) {
     if (const auto claim = claims->find(claim_id); claim != claims->end()) return &claim->second;
   }
   return nullptr;
 }
 
-std::vector<std::string> ClaimListing::list_candidate_ids() const {
-  if (operation_ids_) return *operation_ids_;
-  std::set<std::string> claim_ids;
-  for (const auto* claims : {&table_claims_, &event_claims_}) {
-    for (const auto& [claim_id, claim] : *claims) claim_ids.insert(claim_id);
+std::deque<std::string_view> ClaimListing::list_candidate_ids() const {
+  std::deque<std::string_view> claim_ids;
+  if (operation_ids_) {
+    claim_ids.assign(operation_ids_->begin(), operation_ids_->end());
+  } else {
+    // A page that selects states omits the previous state of some pending takes.
+    if (is_selected(ClaimState::kHeld)) claim_ids.assign(pending_ids_.begin(), pending_ids_.end());
+    for (const auto* claims : {&table_claims_, &event_claims_}) {
+      const auto previous_count = std::ssize(claim_ids);
+      for (const auto& [claim_id, claim] : *claims) claim_ids.emplace_back(claim_id);
+      std::inplace_merge(claim_ids.begin(), claim_ids.begin() + previous_count, claim_ids.end());
+    }
+    claim_ids.erase(std::unique(claim_ids.begin(), claim_ids.end()), claim_ids.end());
   }
-  // A page that selects states omits the previous state of some pending takes.
-  if (is_selected(ClaimState::kHeld)) claim_ids.insert(pending_ids_.begin(), pending_ids_.end());
-  return {claim_ids.begin(), claim_ids.end()};
+  std::erase_if(claim_ids, [this](std::string_view claim_id) {
+    return claim_id <= options_.after || (last_event_id_ && claim_id > *last_event_id_);
+  });
+  return claim_ids;
 }
 
 void ClaimListing::build_list() {
-  const bool is_intact = lost_through_ <= expired_through_ && !may_be_lost_story_;
-  list_.complete = operation_ids_ || (is_intact && pending_ids_.empty());
+  list_.complete = (operation_ids_ || (is_intact() && pending_ids_.empty())) && !last_event_id_;
+  remaining_ids_ = list_candidate_ids();
+  for (const std::string_view claim_id : operation_ids_ ? remaining_ids_ : std::deque<std::string_view>()) {
+    const auto conflict = id_conflicts_.find(claim_id);
+    if (conflict != id_conflicts_.end() && find_claim(claim_id) == nullptr) return finish_listing(conflict->second);
+  }
+  build_part();
+}
+
+void ClaimListing::read_next_part() {
+  STORYLOG_CHECK(mode_ == Mode::kInParts && has_more_parts());
+  session_.get_runtime().post_task(scope_.bind([this] { build_part(); }));
+}
+
+void ClaimListing::build_part() {
+  const size_t max_count = mode_ == Mode::kInParts ? kMaxPartClaimCount : SIZE_MAX;
   std::vector<const ReportedClaim*> claims;
-  for (const std::string& claim_id : list_candidate_ids()) {
-    if (claim_id <= options_.after) continue;
+  for (; !remaining_ids_.empty() && list_.size() < max_count; remaining_ids_.pop_front()) {
+    const std::string_view claim_id = remaining_ids_.front();
     const ReportedClaim* claim = find_claim(claim_id);
-    if (claim == nullptr && id_conflicts_.contains(claim_id)) return finish_listing(id_conflicts_.at(claim_id));
     ClaimStatus status = claim != nullptr ? make_claim_status(*claim, lost_through_)
-                                          : ClaimStatus{.operation_id = claim_id, .complete = is_intact};
+                                          : ClaimStatus{.operation_id = std::string(claim_id), .complete = is_intact()};
     if (pending_ids_.contains(claim_id)) status.complete = false;
     if (!status.complete) list_.complete = false;
     if (!is_selected(status.state)) continue;
-    if (list_.size() == options_.limit) {
+    if (listed_count_++ == options_.limit) {
       list_.complete = false;
+      remaining_ids_.clear();
       break;
     }
     list_.push_back(std::move(status));
     claims.push_back(claim);
   }
+  if (mode_ == Mode::kTableOnly) {
+    list_.complete = false;
+    return finish_part();
+  }
   for (size_t index = 0; index < claims.size(); ++index) {
     if (claims[index] != nullptr) payloads_.add_status(list_[index], claims[index]->record, expired_through_);
   }
-  payloads_.read_payloads(options_.timeout, [this] {
-    if (!std::ranges::all_of(list_, &ClaimStatus::complete)) list_.complete = false;
-    finish_listing(std::move(list_));
-  });
+  if (!has_more_parts()) payloads_.discard_known_payloads();
+  payloads_.read_payloads(options_.timeout, [this] { finish_part(); });
+}
+
+void ClaimListing::finish_part() {
+  if (!std::ranges::all_of(list_, &ClaimStatus::complete)) list_.complete = false;
+  size_t part_bytes = 0;
+  for (const ClaimStatus& status : list_)
+    part_bytes += (status.payload ? status.payload->size() : 0) + (status.result ? status.result->size() : 0);
+  if (!try_charge_memory(part_bytes)) return;
+  has_sent_part_ = true;
+  ClaimList part = std::exchange(list_, {{}, list_.complete, list_.complete_through});
+  if (!has_more_parts()) return finish_listing(std::move(part));
+  const Callback<ClaimList> callback = callback_;
+  callback(std::move(part));
 }
 
 void ClaimListing::finish_listing(ClaimListResult result) { std::exchange(callback_, {})(std::move(result)); }

@@ -37,7 +37,6 @@ void PayloadReader::cache_payload(const EventKey& key, const std::optional<std::
 }
 
 void PayloadReader::read_payloads(Duration timeout, Task on_done) {
-  known_payloads_.clear();
   if (missing_payloads_.empty()) return on_done();
   on_done_ = std::move(on_done);
   std::vector<std::string> operation_ids;
@@ -78,6 +77,7 @@ void PayloadReader::finish_read(const Result<std::vector<LostRange>>& lost_range
     if (is_result || !lost_ranges || std::ranges::any_of(*lost_ranges, contains_event))
       destination.status->complete = false;
   }
+  missing_payloads_.clear();
   reader_.reset();
   std::exchange(on_done_, {})();
 }

@@ -20,6 +20,7 @@ class PayloadReader {
 
   // Saves the read of an event that the caller has.
   void add_payload(const std::string& operation_id, Timestamp timestamp, std::optional<std::string> payload);
+  void discard_known_payloads() { known_payloads_.clear(); }
   // `status` is that of `record`, and stays valid until read_payloads has ended. The events before `expired_through`
   // are not read.
   void add_status(ClaimStatus& status, const ClaimRecord& record, Timestamp expired_through);

@@ -18,6 +18,8 @@ class WriterFence {
 
   // Asks for a bound if half of the last one is used.
   void refresh_bound();
+  // Makes the next refresh_bound call ask for one, since an accepted loss revokes the bounds before their time.
+  void request_refresh() { refresh_time_ = {}; }
   // The bound applies only to the story that has granted it.
   void discard_bound();
   // Returns whether a request would get an outcome, instead of a deferral.

@@ -1,5 +1,6 @@
 #include "client/claims/claim_call.h"
 #include "client/claims/claim_listing.h"
+#include "client/threaded/claim_search.h"
 #include "client/threaded/client_thread.h"
 #include "client/threaded/keep_alive.h"
 #include "storylog/client.h"
@@ -23,6 +24,21 @@ void start_claim_call(client::ClientLoop& loop, const ClaimRequest& request, con
         });
   });
   if (!posted) callback(AppendError{posted.error(), request.holder.operation_id});
+}
+
+void start_listing(ClientThread& thread, std::string path, std::optional<std::vector<std::string>> operation_ids,
+                   ClaimListOptions options, ClaimListing::Mode mode, Callback<ClaimList> callback) {
+  thread.start_operation<ClaimList>(
+      [&loop = *thread.get_loop(), path = std::move(path), operation_ids = std::move(operation_ids),
+       options = std::move(options), mode](Session&, const Callback<ClaimList>& on_result) {
+        const uint64_t id = loop.allocate_object_id();
+        const auto on_listed = [&loop, id, on_result](ClaimListResult result) {
+          on_result(std::move(result));
+          loop.release_object(id);
+        };
+        loop.get_or_create_object<ClaimListing>(id, path, operation_ids, options, on_listed, mode);
+      },
+      std::move(callback));
 }
 
 }  // namespace
@@ -93,17 +109,19 @@ ClaimListResult Story::list_claims(std::optional<std::vector<std::string>> opera
 
 void Story::list_claims(std::optional<std::vector<std::string>> operation_ids, ClaimListOptions options,
                         std::function<void(ClaimListResult)> callback) const {
-  thread_->start_operation<ClaimList>(
-      [&loop = *thread_->get_loop(), path = paths_.front(), operation_ids = std::move(operation_ids),
-       options = std::move(options)](Session&, const Callback<ClaimList>& on_result) {
-        const uint64_t id = loop.allocate_object_id();
-        loop.get_or_create_object<ClaimListing>(id, path, operation_ids, options,
-                                                [&loop, id, on_result](ClaimListResult result) {
-                                                  on_result(std::move(result));
-                                                  loop.release_object(id);
-                                                });
-      },
-      std::move(callback));
+  start_listing(*thread_, paths_.front(), std::move(operation_ids), std::move(options), ClaimListing::Mode::kWhole,
+                std::move(callback));
+}
+
+void client::search_claims(const Client& client, std::string story_path, ClaimListOptions options,
+                           std::function<void(ClaimListResult)> callback) {
+  start_listing(*client.get_thread(), std::move(story_path), std::nullopt, std::move(options),
+                ClaimListing::Mode::kTableOnly, std::move(callback));
+}
+
+ClaimListResult client::search_claims(const Client& client, std::string story_path, ClaimListOptions options) {
+  return client.get_thread()->wait_for_callback<ClaimList>(
+      [&](auto callback) { search_claims(client, std::move(story_path), std::move(options), std::move(callback)); });
 }
 
 }  // namespace storylog

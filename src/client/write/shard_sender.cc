@@ -351,6 +351,7 @@ void ShardSender::handle_rejection(BatchIterator batch, const Attempt& attempt, 
   const bool is_shard_unknown = rejection.reason == RejectionReason::kShardNotOpen ||
                                 (rejection.reason == RejectionReason::kIdOwnerEnded && !rejection.shard_end);
   if (is_shard_unknown && !std::exchange(has_reported_unknown_shard_, true)) owner_.handle_unknown_shard();
+  if (rejection.reason == RejectionReason::kStampBoundReached) owner_.handle_reached_bound();
   if (rejection.reason == RejectionReason::kUnknownDictionary) compressor_.discard_dictionary();
   if (rejection.route) session_.update_route(*rejection.route);
   if (rejection.shard_end && rejection.reason == RejectionReason::kIdOwnerEnded) {

@@ -42,6 +42,8 @@ class ShardSender {
     virtual void refresh_layout() = 0;
     // A keeper does not know the shard or its id owner, which is not open yet or was removed.
     virtual void handle_unknown_shard() = 0;
+    // Runs if a keeper defers events because of their request's stamp bound.
+    virtual void handle_reached_bound() = 0;
   };
 
   // `window_floor` must outlive the sender. `id_lookback` applies until a reply has one; see AppendReply.

@@ -364,6 +364,10 @@ class StoryWriter::Implementation final : ShardSender::Owner {
 
   std::optional<Error> get_refusal() const override { return fence_ ? fence_->get_refusal() : std::nullopt; }
 
+  void handle_reached_bound() override {
+    if (fence_) fence_->request_refresh();
+  }
+
   bool records_attempts() const override { return options_.accept_attempt != nullptr; }
 
   bool accept_attempt(const AppendBatch& batch, const client::DeliveryState& delivery) override {

@@ -274,7 +274,17 @@ void LossAdminService::allow_claims(const std::string& path, Timestamp max_loss_
   const auto resume_retention = [](StoryRecord& record) { return std::exchange(record.is_retention_suspended, false); };
   const auto call_shards = [=, this](const std::vector<ShardDescriptor>& shards, bool may_have_lost_range) {
     const AcceptShardLossRequest request{.max_loss_time = max_loss_time, .may_have_lost_range = may_have_lost_range};
-    call_open_shards(context_.session, shards, request, callback);
+    if (shards.size() == 1) return call_open_shards(context_.session, shards, request, callback);
+    // No take may win before the other shards have revoked their stamp bounds, on any clock.
+    std::vector<ShardDescriptor> id_owners;
+    std::vector<ShardDescriptor> others;
+    for (const ShardDescriptor& shard : shards) (shard.hash_range.contains(0) ? id_owners : others).push_back(shard);
+    const Task call_id_owner =
+        scope_.bind([=, this] { call_open_shards(context_.session, id_owners, request, callback); });
+    call_open_shards(context_.session, others, request, scope_.bind([=, this](const Result<void>& accepted) {
+      if (!accepted) return callback(accepted);
+      context_.session.schedule_task(2 * context_.node.clock.get_max_offset(), call_id_owner);
+    }));
   };
   const auto on_settled = [=, this](const Result<StoryRecord>& record) {
     if (!record) return callback(record.error());

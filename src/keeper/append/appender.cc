@@ -324,9 +324,12 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
   if (may_store) append.defer_after_lost_original(shard, refusals);
   // Each stamp raises the partition clock by one nanosecond.
   if (const std::optional<Timestamp>& bound = call.request.stamp_bound;
-      bound && may_store && std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound) {
-    refusals.defer_events({RejectionReason::kStampBoundReached, fmt::format("stamp_bound={} is reached", *bound)},
-                          [&](size_t index) { return append.is_new_event(shard, index); });
+      bound && may_store &&
+      (std::max(partition_clock + Duration(call.event_count), required_clock) >= *bound ||
+       *bound <= shard.record.revoked_bounds_through)) {
+    refusals.defer_events(
+        {RejectionReason::kStampBoundReached, fmt::format("stamp_bound={} is reached or revoked", *bound)},
+        [&](size_t index) { return append.is_new_event(shard, index); });
   }
   if (refusals.try_refuse_request(call.responder)) return 0ns;
 

@@ -5,8 +5,6 @@
 namespace storylog::keeper {
 namespace {
 
-constexpr size_t kFinishIdIndex = 0;
-constexpr size_t kClaimIdIndex = 1;
 constexpr Duration kRetryDelay = 50ms;
 constexpr Duration kLayoutTimeout = 1s;
 constexpr Duration kBatchInterval = 2ms;
@@ -90,12 +88,14 @@ bool ClaimCall::require_lease_clock(const ClaimRecord* current) {
   return false;
 }
 
-bool ClaimCall::require_ids(bool needs_claim_id) {
+bool ClaimCall::require_ids(const std::vector<std::string>& operation_ids) {
+  for (const std::string& operation_id : operation_ids) {
+    if (std::ranges::count(operation_ids_, operation_id) > 0) continue;
+    operation_ids_.push_back(operation_id);
+    ids_.reset();
+  }
   const StoredShard& shard = store_.get_shard();
-  std::vector operation_ids = {format_finish_id(request_.claim_id)};
-  if (needs_claim_id && !std::exchange(checks_claim_id_, true)) ids_.reset();
-  if (checks_claim_id_ && !is_generated_id(request_.claim_id)) operation_ids.push_back(request_.claim_id);
-  if (!ids_) ids_.emplace(leader_.partition, shard, operation_ids, on_progress_);
+  if (!ids_) ids_.emplace(leader_.partition, shard, operation_ids_, on_progress_);
   const Result<bool> is_checked = ids_->advance_check(shard, store_.get_summary().expired_through);
   if (!is_checked) {
     lookup_failure_ = is_checked.error().message;
@@ -107,11 +107,16 @@ bool ClaimCall::require_ids(bool needs_claim_id) {
     wait_cause_ = {ErrorCode::kUnavailable, lookup_failure_.value_or("the lookup of its operation id has not ended")};
     return false;
   }
-  for (size_t index = 0; index < operation_ids.size(); ++index) {
+  for (size_t index = 0; index < operation_ids_.size(); ++index) {
     const IdRecord* original = ids_->find_original(shard, index);
     if (!require_status(original != nullptr && store_.may_have_expired(original->timestamp))) return false;
   }
   return true;
+}
+
+const IdRecord* ClaimCall::find_original(const std::string& operation_id) const {
+  const auto index = static_cast<size_t>(std::ranges::find(operation_ids_, operation_id) - operation_ids_.begin());
+  return ids_.value().find_original(store_.get_shard(), index);
 }
 
 // Afterwards, the store has the claim's state in memory unless it has none.
@@ -121,16 +126,26 @@ bool ClaimCall::require_record() {
     const Duration lead = request_.requests_bound && record->phase == ClaimPhase::kFinished ? kMaxStampBoundLead : 0s;
     return require_status(store_.may_have_expired(record->get_retention_start(), lead));
   }
-  if (!require_ids(/*needs_claim_id=*/true)) return false;
+  const std::string finish_id = format_finish_id(request_.claim_id);
+  const bool has_chosen_id = !is_generated_id(request_.claim_id);
+  if (!require_ids(has_chosen_id ? std::vector{finish_id, request_.claim_id} : std::vector{finish_id})) return false;
   const StoredShard& shard = store_.get_shard();
-  const IdRecord* finish = ids_.value().find_original(shard, kFinishIdIndex);
+  const IdRecord* finish = find_original(finish_id);
   if (finish != nullptr && finish->timestamp != lookup_.foreign_finish_at) {
-    return require_event(format_finish_id(request_.claim_id), finish->timestamp);
+    return require_event(finish_id, finish->timestamp);
   }
-  const IdRecord* take =
-      is_generated_id(request_.claim_id) ? nullptr : ids_.value().find_original(shard, kClaimIdIndex);
-  if (take != nullptr && take->timestamp != lookup_.superseded_take_at)
-    return require_event(request_.claim_id, take->timestamp);
+  const IdRecord* take = has_chosen_id ? find_original(request_.claim_id) : nullptr;
+  if (take != nullptr && take->timestamp != lookup_.superseded_take_at) {
+    const Timestamp taken_at = take->timestamp;
+    const ClaimSummary& summary = store_.get_summary();
+    if (!summary.has_evicted_claims || !summary.has_unleased_claims) return require_event(request_.claim_id, taken_at);
+    const std::string release_id = format_release_id(request_.claim_id);
+    if (!require_ids({release_id})) return false;
+    // An earlier release belongs to a claim whose take has expired.
+    if (const IdRecord* release = find_original(release_id); release == nullptr || release->timestamp < taken_at)
+      return require_event(request_.claim_id, taken_at);
+    lookup_.superseded_take_at = taken_at;
+  }
   // The generation depends on whether any event has expired.
   return require_status(request_.action == ClaimAction::kTake && store_.get_summary().expired_through == Timestamp() &&
                         store_.may_have_expired(shard.record.story.created_at));
@@ -216,8 +231,9 @@ void ClaimCall::decide_change() {
   }
   if (!require_retention(current)) return;
   if (request_.action != ClaimAction::kTake) {
-    if ((request_.action != ClaimAction::kFinish || require_ids(/*needs_claim_id=*/false)) && require_storage())
-      store_update();
+    if (request_.action == ClaimAction::kFinish && !require_ids({format_finish_id(request_.claim_id)})) return;
+    if (needs_release_id(*current) && !require_ids({format_release_id(request_.claim_id)})) return;
+    if (require_storage()) store_update();
   } else if (request_.unchanged_since && stage_ == Stage::kDeciding) {
     check_condition();
   } else if (require_storage() && require_pool_slot(decision.admission)) {
@@ -364,7 +380,7 @@ void ClaimCall::store_take() {
   const bool may_have_missed_take = current != nullptr
                                         ? current->taken_at < std::max(lost_through, shard.record.last_loss_at)
                                         : may_have_ended || lost_through != Timestamp();
-  const bool is_first = current == nullptr && ids_.value().find_original(shard, kClaimIdIndex) == nullptr;
+  const bool is_first = current == nullptr && find_original(request_.claim_id) == nullptr;
   if (is_first) ids_.value().log_id_floor(shard, leader_.proposer);
   const ClaimTime time = store_.allocate_stamp();
   const std::string operation_id = is_first ? request_.claim_id : writer.generate_id(time.partition_clock);
@@ -381,25 +397,39 @@ void ClaimCall::store_take() {
   check_condition();
 }
 
+bool ClaimCall::needs_release_id(const ClaimRecord& record) const {
+  return request_.action == ClaimAction::kRelease && !record.is_evictable && !is_generated_id(record.id) &&
+         store_.get_summary().has_unleased_claims && store_.can_evict_claims();
+}
+
 void ClaimCall::store_update() {
   const StoredShard& shard = store_.get_shard();
   const ClaimRecord current = *store_.find_record(request_.claim_id);
   const bool is_finish = request_.action == ClaimAction::kFinish;
   ClaimEventWriter& writer = store_.get_writer();
   if (is_finish) {
-    if (const IdRecord* original = ids_.value().find_original(shard, kFinishIdIndex))
+    if (const IdRecord* original = find_original(format_finish_id(current.id)))
       return fail_call(make_conflict_error(format_finish_id(current.id), "of the story"), original->timestamp);
     ids_.value().log_id_floor(shard, leader_.proposer);
   }
+  const bool gets_release_id = needs_release_id(current) && find_original(format_release_id(current.id)) == nullptr;
+  if (gets_release_id) ids_.value().log_id_floor(shard, leader_.proposer);
+  if (request_.action == ClaimAction::kRelease) store_.try_make_room();  // A take without a lease evicts nothing.
+  const Timestamp min_stamp_bound = store_.get_min_stamp_bound();
   if (request_.result_kind) {
     const Timestamp stamp = writer.allocate_stamp();
     const std::string payload = request_.event_payload.value_or(request_.payload.value_or(""));
     writer.store_event({stamp, writer.generate_id(stamp), *request_.result_kind, current.run_id, payload});
   }
   const ClaimTime time = store_.allocate_stamp();
-  store_.store_event(make_update_event(request_, current, time),
-                     is_finish ? format_finish_id(current.id) : writer.generate_id(time.partition_clock),
-                     time.partition_clock);
+  ClaimEvent update = make_update_event(request_, current, time);
+  if (request_.action == ClaimAction::kRenew && request_.requests_bound)
+    update.record.fenced_until = std::max(update.record.fenced_until, min_stamp_bound);
+  update.record.is_evictable |= gets_release_id;
+  const std::string operation_id = is_finish         ? format_finish_id(current.id)
+                                   : gets_release_id ? format_release_id(current.id)
+                                                     : writer.generate_id(time.partition_clock);
+  store_.store_event(update, operation_id, time.partition_clock);
   store_.checkpoint_oldest_entry();
   finish_call(ClaimVerdict::kApplied);
 }
@@ -472,8 +502,9 @@ void ClaimCall::finish_call(ClaimVerdict verdict) {
   reply.claim = report_claim(*record, time, request_.action);
   if (verdict == ClaimVerdict::kApplied && request_.requests_bound)
     reply.stamp_bound = get_stamp_bound(*record, time.partition_clock, retention_.value_or(store_.get_min_retention()));
-  if (verdict == ClaimVerdict::kApplied && record->phase == ClaimPhase::kFinished)
-    store_.record_finish_fence(*record, std::max(record->fenced_until, reply.stamp_bound));
+  if (verdict != ClaimVerdict::kApplied || record->phase != ClaimPhase::kFinished) return;
+  if (request_.requests_bound) reply.stamp_bound = std::max(reply.stamp_bound, store_.get_min_stamp_bound());
+  store_.record_finish_fence(*record, std::max(record->fenced_until, reply.stamp_bound));
 }
 
 }  // namespace storylog::keeper

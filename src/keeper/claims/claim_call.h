@@ -52,7 +52,10 @@ class ClaimCall {
   bool require_status(bool is_needed);
   // Lets the lease clock catch up, if a lease may have expired.
   bool require_lease_clock(const ClaimRecord* current);
-  bool require_ids(bool needs_claim_id);
+  // Checks these ids, and all that the call has required before.
+  bool require_ids(const std::vector<std::string>& operation_ids);
+  // Requires that require_ids has succeeded in this task, and has been given `operation_id`.
+  const IdRecord* find_original(const std::string& operation_id) const;
   bool require_record();
   bool require_event(const std::string& operation_id, Timestamp timestamp);
   void read_event(const std::string& operation_id, Timestamp timestamp);
@@ -67,6 +70,8 @@ class ClaimCall {
   void check_condition();
   void handle_condition(const ConditionCheck::Outcome& outcome);
   void store_take();
+  // Returns whether the call releases a claim that would look held after its eviction.
+  bool needs_release_id(const ClaimRecord& record) const;
   void store_update();
   void store_confirmation();
   void cancel_pending_take();
@@ -90,9 +95,9 @@ class ClaimCall {
   uint64_t table_version_ = 0;
   bool has_requested_status_ = false;
   bool has_confirmed_clock_ = false;
-  std::optional<Duration> retention_;  // If a coordinator has answered.
-  std::optional<ClaimIdCheck> ids_;    // The finish id, and then the claim's id unless that has the generated form.
-  bool checks_claim_id_ = false;       // A finish does not, since that lookup would need a merger.
+  std::optional<Duration> retention_;          // If a coordinator has answered.
+  std::vector<std::string> operation_ids_;     // Only the needed ones, since an id that exists may need a merger.
+  std::optional<ClaimIdCheck> ids_;            // Of those.
   std::optional<std::string> lookup_failure_;  // The last one, which explains a timeout during the retry.
   Lookup lookup_;
   std::optional<StoryLayout> layout_;  // The result of require_layout's request.

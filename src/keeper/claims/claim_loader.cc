@@ -58,8 +58,10 @@ void ClaimLoader::read_next_batch() {
 
 void ClaimLoader::handle_batch(const EventBatch& batch) {
   for (const Event& event : batch.events) apply_event(event);
-  for (const LostRange& range : batch.verdict ? batch.verdict->lost_ranges : batch.lost_ranges)
+  for (const LostRange& range : batch.verdict ? batch.verdict->lost_ranges : batch.lost_ranges) {
     claims_.lost_through = std::max(claims_.lost_through, range.end);
+    claims_.lost_times.add_range(range.start, range.end);
+  }
   applied_through_ = std::max(applied_through_, batch.complete_through);
   if (!batch.verdict) return read_next_batch();
   // Without its leader, a replica may lack committed events.

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "core/time_set.h"
 #include "keeper/claims/claim_table.h"
 #include "keeper/claims/condition_check.h"
 
@@ -15,6 +16,7 @@ struct LoadedClaims {
   ClaimTable table;
   bool has_unleased_claims = false;
   Timestamp lost_through;             // The end of the last lost range that was read across, or the epoch.
+  TimeSet lost_times;                 // Of all those ranges.
   bool has_unreadable_range = false;  // One of those ranges is a segment that no operator has given up.
   Timestamp last_legacy_at;           // The stamp of the newest event of a release before 0.5.0, or the epoch.
   bool has_evicted_claims = false;

@@ -56,6 +56,10 @@ Result<bool> ClaimMigration::advance_migration(const StoredShard& shard, Timesta
   return false;
 }
 
+bool ClaimMigration::needs_finish_id(const ClaimRecord& record) const {
+  return record.phase == ClaimPhase::kFinished || unreadable_times_.overlaps_range(record.updated_at, Timestamp::max());
+}
+
 void ClaimMigration::select_batch(const StoredShard& shard) {
   std::vector<std::string> finish_ids;
   const ClaimTable::Entries& entries = table_.get_entries();
@@ -63,7 +67,7 @@ void ClaimMigration::select_batch(const StoredShard& shard) {
   for (auto entry = entries.upper_bound(last_claim_id_);
        entry != entries.end() && batch_.size() < kBatchClaimCount && result_bytes < kBatchResultBytes; ++entry) {
     const ClaimRecord& record = batch_.emplace_back(entry->second.record);
-    if (record.phase == ClaimPhase::kFinished) finish_ids.push_back(format_finish_id(record.id));
+    if (needs_finish_id(record)) finish_ids.push_back(format_finish_id(record.id));
     if (const auto result = results_.find(record.id); result != results_.end()) result_bytes += result->second.size();
     last_claim_id_ = record.id;
   }
@@ -75,8 +79,12 @@ void ClaimMigration::store_batch(const StoredShard& shard) {
   if (finish_ids_) finish_ids_->log_id_floor(shard, leader_.proposer);
   size_t finish_index = 0;
   for (ClaimRecord& record : std::exchange(batch_, {})) {
-    const bool gets_finish_id =
-        record.phase == ClaimPhase::kFinished && finish_ids_.value().find_original(shard, finish_index++) == nullptr;
+    const IdRecord* finish =
+        needs_finish_id(record) ? finish_ids_.value().find_original(shard, finish_index++) : nullptr;
+    const bool gets_finish_id = record.phase == ClaimPhase::kFinished && finish == nullptr;
+    if (finish != nullptr && record.phase != ClaimPhase::kFinished && finish->timestamp > record.updated_at &&
+        unreadable_times_.contains_range(finish->timestamp, finish->timestamp + 1ns))
+      table_.remove_entry(record.id);
     if (table_.find_record(record.id) == nullptr) continue;  // It has ended.
     const Timestamp stamp = writer_.allocate_stamp();
     const std::string operation_id = gets_finish_id ? format_finish_id(record.id) : writer_.generate_id(stamp);

@@ -356,10 +356,15 @@ Duration ClaimService::advance_listing(Story& story, ListingIterator listing) {
   reply.lost_through = store.get_lost_through(oldest_update);
   reply.has_evicted_claims = store.get_summary().has_evicted_claims;
   const std::vector<ClaimState>& states = listing->request.states;
+  const bool is_old_client = listing->responder.get_permitted_version() < kClaimEvictionVersion;
   // A client that ignores the field must not report a list without the evicted claims as complete.
-  if (reply.has_evicted_claims && listing->responder.get_permitted_version() < kClaimEvictionVersion &&
-      listing->request.claim_ids.empty() && (states.empty() || std::ranges::count(states, ClaimState::kFree) > 0))
+  if (reply.has_evicted_claims && is_old_client && listing->request.claim_ids.empty() &&
+      (states.empty() || std::ranges::count(states, ClaimState::kFree) > 0))
     reply.lost_through = std::max(reply.lost_through, reply.expired_through + 1ns);
+  // It also takes an evicted claim whose first take had no lease for a held one.
+  if (reply.has_evicted_claims && reply.has_unleased_claims && is_old_client &&
+      (listing->request.claim_ids.empty() ? states.empty() : reply.claims.size() < listing->request.claim_ids.size()))
+    reply.lost_through = std::max(reply.lost_through, reply.complete_through);
   const size_t record_count = reply.claims.size();
   if (listing->is_large) {
     *uncommitted_record_count_ += record_count;
@@ -439,6 +444,7 @@ void ClaimService::reject_waiting_requests(const Rejection& rejection) {
 
 void ClaimService::handle_loss_change(ShardId shard) {
   if (Story* story = find_open_story(shard)) story->store->handle_loss_change();
+  loaded_loss_times_.erase(shard);
   full_loads_.reset_delay();
 }
 
@@ -451,10 +457,17 @@ void ClaimService::advance_background_load() {
   background_shard_ = full_loads_.take_shard(leader_.partition.state, now);
   const ShardRecord* record = background_shard_ ? leader_.proposer.find_shard(*background_shard_) : nullptr;
   if (record == nullptr || !record->is_open() || record->claims) return;
+  // The acceptance of a loss covers only the unreadable ranges that a load has found by then.
+  const Timestamp loss_time = record->last_loss_at;
+  const auto loaded = loaded_loss_times_.find(*background_shard_);
+  const bool is_new_loss =
+      loss_time > record->loss_accepted_at && (loaded == loaded_loss_times_.end() || loaded->second < loss_time);
   ClaimStore& store = *open_story(*background_shard_).store;
   store.start_needed_load(/*is_change=*/true);
-  if (full_loads_.needs_read_only_load(*background_shard_)) store.start_read_only_load();
-  if (store.is_loading()) full_loads_.record_load();
+  if (is_new_loss || full_loads_.needs_read_only_load(*background_shard_)) store.start_read_only_load();
+  if (!store.is_loading()) return;
+  full_loads_.record_load();
+  if (is_new_loss) loaded_loss_times_[*background_shard_] = loss_time;
 }
 
 void ClaimService::run_maintenance() {

@@ -133,7 +133,8 @@ class ClaimService {
   std::shared_ptr<size_t> uncommitted_record_count_ = std::make_shared<size_t>();
   size_t table_bytes_ = 0;  // This partition's part of ClaimContext::table_bytes.
   FullLoadQueue full_loads_;
-  std::optional<ShardId> background_shard_;  // Its full load may be running.
+  std::map<ShardId, Timestamp> loaded_loss_times_;  // The unaccepted ShardRecord::last_loss_at of each background load.
+  std::optional<ShardId> background_shard_;         // Its full load may be running.
   MonotonicTime next_store_maintenance_time_;
   CallbackScope scope_;
 };

@@ -58,8 +58,37 @@ bool ClaimStore::is_loss_accepted(const LoadedClaims& claims) const {
   if (claims.lost_through <= summary_.expired_through) return true;
   const ShardRecord& record = get_record();
   const bool is_known =
-      !record.claims || claims.lost_through <= std::max(record.lost_through, record.claims->lost_through);
-  return is_known && !claims.has_unreadable_range && claims.lost_through <= record.accepted_loss_through;
+      claims.has_unreadable_range
+          ? are_ranges_logged(claims) && record.unreadable_ranges_found_at <= record.loss_accepted_at
+          : !record.claims || claims.lost_through <= std::max(record.lost_through, record.claims->lost_through);
+  return is_known && claims.lost_through <= record.accepted_loss_through;
+}
+
+bool ClaimStore::are_ranges_logged(const LoadedClaims& claims) const {
+  const ShardRecord& record = get_record();
+  if (record.unreadable_ranges.empty()) return false;
+  TimeSet logged_times;
+  for (const TimeRange& range : record.unreadable_ranges) logged_times.add_range(range.start, range.end);
+  // The earlier load may have ended inside the shard's lost range.
+  logged_times.add_range(record.lost_range.start, record.lost_range.end);
+  logged_times.add_range(record.unreadable_ranges_found_at, record.lost_through);
+  return std::ranges::all_of(claims.lost_times.get_starts_by_end(),
+                             [&](const auto& range) { return logged_times.contains_range(range.second, range.first); });
+}
+
+void ClaimStore::log_unreadable_ranges(const TimeSet& times) {
+  constexpr size_t kMaxRangeCount = 64;  // The last one then includes all later ones.
+  ShardRecord record = get_record();
+  std::vector<TimeRange>& ranges = record.unreadable_ranges;
+  if (ranges.empty() && times.get_starts_by_end().empty()) return;
+  ranges.clear();
+  for (const auto& [end, start] : times.get_starts_by_end()) {
+    if (ranges.size() < kMaxRangeCount) ranges.push_back({start, end});
+    ranges.back().end = end;
+  }
+  record.unreadable_ranges_found_at = ranges.empty() ? Timestamp() : leader_.partition.log.advance_clock();
+  leader_.proposer.update_shard(std::move(record));
+  leader_.proposer.request_entry();
 }
 
 void ClaimStore::start_needed_load(bool is_change) {
@@ -91,11 +120,8 @@ Result<void> ClaimStore::require_table(bool is_change) {
   if (is_change) {
     const Timestamp lost_through = find_unaccepted_loss();
     if (state_ == State::kReadOnly && has_unaccepted_range_) {
-      // The range may be an archive object, which the plain command does not give up.
       Error error = make_unaccepted_loss_error(record.story.path, std::max(lost_through, summary_.lost_through));
-      error.message +=
-          "; for each lost archive object of the story that `storylog status` names, copy it back or add "
-          "`--object KEY`";
+      error.message += "; if `storylog status` names a lost archive object of the story, try to copy it back first";
       return error;
     }
     if (lost_through != Timestamp()) return make_unaccepted_loss_error(record.story.path, lost_through);
@@ -192,6 +218,7 @@ void ClaimStore::finish_load() {
   table_ = std::move(claims.table);
   table_.remove_ended_claims(summary_.expired_through);
   state_ = State::kReady;
+  log_unreadable_ranges({});
   report_load();
   update_lease_clock();
   on_change_();
@@ -201,7 +228,8 @@ void ClaimStore::finish_full_load(LoadedClaims claims) {
   const Timestamp cutoff = summary_.expired_through;
   remove_unpaused_claims(claims.table, cutoff, get_record().get_paused_leases_from(), status_.legacy_end);
   restart_leases(claims, leader_.partition.log.advance_clock());
-  summary_.has_unleased_claims = claims.has_unleased_claims;
+  // The range may be copied back.
+  summary_.has_unleased_claims = claims.has_unleased_claims || claims.has_unreadable_range;
   summary_.lost_through = claims.lost_through;
   summary_.has_evicted_claims = claims.has_evicted_claims;
   // No client of that release can renew at this one.
@@ -212,6 +240,8 @@ void ClaimStore::finish_full_load(LoadedClaims claims) {
     extend_endangered_leases(status_.retention.value_or(Duration::max()), cutoff, last_extended_id);
   table_.remove_ended_claims(cutoff);
   has_unaccepted_range_ = !is_loss_accepted(claims);
+  if (has_unaccepted_range_ && claims.has_unreadable_range && !are_ranges_logged(claims))
+    log_unreadable_ranges(claims.lost_times);
   const bool is_migrating = may_migrate_ && can_start_migration() && !has_unaccepted_range_;
   state_ = is_migrating ? State::kMigrating : State::kReadOnly;
   // The checkpoints have another lease clock, so an interrupted migration must be repeated.
@@ -221,9 +251,11 @@ void ClaimStore::finish_full_load(LoadedClaims claims) {
   }
   if (finds_all_events_ && (!claims.has_unreadable_range || claims.lost_through <= cutoff)) log_paused_leases();
   if (!is_migrating) return on_change_();
-  migration_ = std::make_unique<ClaimMigration>(leader_, writer_, table_, std::move(claims.legacy_results), [this] {
-    if (is_open()) continue_migration();
-  });
+  migration_ =
+      std::make_unique<ClaimMigration>(leader_, writer_, table_, std::move(claims.legacy_results),
+                                       claims.has_unreadable_range ? std::move(claims.lost_times) : TimeSet(), [this] {
+                                         if (is_open()) continue_migration();
+                                       });
   continue_migration();
 }
 
@@ -265,6 +297,7 @@ void ClaimStore::continue_migration() {
   migration_.reset();
   state_ = State::kReady;
   is_full_load_ = false;
+  log_unreadable_ranges({});
   if (const ClaimTable::Entry* oldest = table_.find_oldest_entry()) summary_.open_from = oldest->stored_at;
   log_summary();
   update_lease_clock();
@@ -419,6 +452,12 @@ bool ClaimStore::try_make_room() {
       !std::exchange(summary_.has_evicted_claims, true))
     log_summary();
   return table_.get_memory_bytes() < get_max_table_bytes();
+}
+
+// The id owner accepts a loss last, so no other shard has revoked a higher bound.
+Timestamp ClaimStore::get_min_stamp_bound() const {
+  const Timestamp bound = get_record().revoked_bounds_through + 1ns;
+  return bound > leader_.partition.log.advance_clock() ? bound : Timestamp();
 }
 
 void ClaimStore::record_finish_fence(const ClaimRecord& record, Timestamp bound) {

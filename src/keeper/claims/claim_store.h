@@ -39,7 +39,8 @@ class ClaimStore {
 
   // Unlike require_table, it leaves the leases paused after a full load, since their owners may not be running yet.
   void start_needed_load(bool is_change);
-  // Starts a full load although a loss may forbid changes, because it lets ShardRecord::paused_leases_from rise.
+  // Starts a full load although a loss may forbid changes, because it lets ShardRecord::paused_leases_from rise,
+  // and finds ShardRecord::unreadable_ranges before the acceptance.
   void start_read_only_load();
   // Starts a load for a merger that the table holds back. The leases then run, unless they await the first call.
   void request_table();
@@ -81,8 +82,11 @@ class ClaimStore {
   // Returns why no event can be stored now: kQuotaExceeded, or kOverloaded for a transient cause.
   Result<void> check_storage() const;
 
+  bool can_evict_claims() const { return get_eviction_limit().has_value(); }
   // Evicts released claims if there are many. Returns whether the table may then get another entry.
   bool try_make_room();
+  // Returns the lowest stamp bound that every shard of the story accepts, or the epoch if none is revoked.
+  Timestamp get_min_stamp_bound() const;
   // Required before the writers of the finished claim `record` may use `bound`.
   void record_finish_fence(const ClaimRecord& record, Timestamp bound);
   // Returns whether a retention may have ended a finished claim whose writers have a stamp bound that lies ahead.
@@ -124,6 +128,9 @@ class ClaimStore {
   bool are_surviving_events_published() const;
   bool can_start_migration() const { return find_unaccepted_loss() == Timestamp() && are_surviving_events_published(); }
   bool is_loss_accepted(const LoadedClaims& claims) const;
+  // Returns whether ShardRecord::unreadable_ranges has the lost ranges of `claims`.
+  bool are_ranges_logged(const LoadedClaims& claims) const;
+  void log_unreadable_ranges(const TimeSet& times);
   bool can_allocate_stamp() const { return leader_.partition.log.advance_clock() >= get_record().min_stamp; }
   void discard_table();
   void start_load(bool is_full);

@@ -7,6 +7,7 @@
 #include "keeper/rejections.h"
 #include "keeper/shards/shard_restoration.h"
 #include "keeper/shards/window_widening.h"
+#include "schema/protocol/claim_messages.h"
 #include "schema/registration_messages.h"
 #include "schema/shard_coverage.h"
 
@@ -419,7 +420,14 @@ Result<ControlReply> ShardCommands::execute_request(const AcceptShardLossRequest
   }
   const Timestamp now = partition_.log.advance_clock();
   // The table may have been loaded from events that are lost now.
-  if (request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at) record.remove_claim_summary();
+  const bool has_loss = request.may_have_lost_range || record.last_loss_at > record.loss_accepted_at;
+  if (has_loss) record.remove_claim_summary();
+  if (has_loss || record.lost_through > record.accepted_loss_through ||
+      record.unreadable_ranges_found_at > record.loss_accepted_at ||
+      (record.story.may_repeat_claims && record.accepted_loss_through == Timestamp())) {
+    const Timestamp max_bound = now + partition_.keeper.node.clock.get_max_offset() + kMaxStampBoundLead;
+    record.revoked_bounds_through = std::max(record.revoked_bounds_through, max_bound);
+  }
   record.loss_accepted_at = std::max({record.loss_accepted_at, record.last_loss_at, std::min(now, max_loss_time)});
   // A lost range of another shard may reach this one only with a later watermark. See restore_shard for its end.
   record.accepted_loss_through =

@@ -68,7 +68,8 @@ ShardInheritance ShardRecord::get_inheritance() const {
           claims,
           max_id_lead,
           get_unknown_id_lead_through(),
-          paused_leases_from};
+          paused_leases_from,
+          revoked_bounds_through};
 }
 
 Timestamp ShardRecord::get_lowest_event_time(Timestamp id_time) const {
@@ -96,6 +97,7 @@ void ShardRecord::inherit_from(const ShardInheritance& inheritance) {
   accepted_loss_through = std::max(accepted_loss_through, inheritance.accepted_loss_through);
   last_loss_at = std::max(last_loss_at, inheritance.last_loss_at);
   loss_accepted_at = std::max(loss_accepted_at, inheritance.loss_accepted_at);
+  revoked_bounds_through = std::max(revoked_bounds_through, inheritance.revoked_bounds_through);
   lost_events_pending_at = std::max(lost_events_pending_at, inheritance.lost_events_pending_at);
   ids_expired_through = std::max(ids_expired_through, inheritance.ids_expired_through);
   highest_bound = std::max(highest_bound, inheritance.highest_bound);

@@ -68,6 +68,13 @@ struct ShardRecord {
   // While `claims` is absent: no claim whose lease is paused has a lower ClaimRecord::get_retention_start. The mergers
   // keep the events from this time on, and the full load reads them even if they have expired.
   Timestamp paused_leases_from;
+  // An accepted loss may have removed the claim events behind the stamp bounds up to this time, so they permit no
+  // event.
+  Timestamp revoked_bounds_through;
+  // Only in the id owner: the ranges that a full load of the claims could not read, although no operator had given all
+  // of them up, and the end of that load. A later acceptance covers them. Empty once the claims are migrated.
+  std::vector<TimeRange> unreadable_ranges;
+  Timestamp unreadable_ranges_found_at;
 
   bool is_open() const { return state == ShardState::kOpen || state == ShardState::kHandingOff; }
   bool has_ended() const { return state == ShardState::kEnding || state == ShardState::kEnded; }
@@ -124,7 +131,8 @@ struct ShardRecord {
                   (15, highest_bound), (16, widened_at), (20, is_suspended), (21, lost_range), (22, lost_through),
                   (23, accepted_loss_through), (24, min_retention), (25, lost_events_pending_at), (26, last_loss_at),
                   (27, loss_accepted_at), (100, claims), (110, max_id_lead), (111, unknown_id_lead_through),
-                  (205, paused_leases_from))
+                  (205, paused_leases_from), (206, revoked_bounds_through), (207, unreadable_ranges),
+                  (208, unreadable_ranges_found_at))
 };
 
 }  // namespace storylog::keeper

@@ -169,6 +169,18 @@ def test_one_concurrent_claim_wins(api):
     assert send_claim(7).status == 400
 
 
+def test_large_listing_of_claims_is_streamed_with_its_verdict_last(api):
+    url = make_story_url("http-claim-list", "claims")
+    claims = [{"operation_id": f"trial-{index:03}", "owner": "a", "payload": f"{index:1000}"} for index in range(600)]
+    with concurrent.futures.ThreadPoolExecutor(8) as executor:
+        list(executor.map(lambda claim: api.send_request(url, claim), claims))
+    for query, expected_claims in [("", claims), ("?limit=300", claims[:300]), ("?state=finished", [])]:
+        listing = api.send_request(url + query).record
+        assert list(listing) == ["items", "complete", "complete_through"]
+        assert [{name: item[name] for name in claims[0]} for item in listing["items"]] == expected_claims
+        assert listing["complete"] == ("limit" not in query)
+
+
 def test_lists_and_describes_stories(api):
     api.send_request(make_story_url("http-list"), {"payload": ""})
     assert {"chronicle": "http-list", "story_count": 1} in api.send_request("/v1/chronicles").record["items"]
