@@ -1,5 +1,6 @@
 #include "clock/synchronized_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "metadata/keys.h"
@@ -312,6 +313,21 @@ TEST_P(OutageDurationTest, MinorityWithOneWrongWallClockWaitsForTheRunningNodes)
   simulator.run_for(20s);
   EXPECT_EQ(synchronized_count, names.size());
   EXPECT_LT(measure_error_ms(), 1000);  // The first samples after the partition are imprecise.
+}
+
+// See journal/bugs/undecidable-storage-faults.md.
+TEST_F(SynchronizedClockTest, KnownIssueMajorityWithOneWrongWallClockWaitsForTheRunningNodes) {
+  const std::vector<std::string> names = {"coordinator-0", "keeper-0", "keeper-1"};
+  for (const std::string& name : names) {
+    stop_node(name);
+    get_host_clock(name).step_wall_time(8 * 24h);
+  }
+  simulator.get_network().isolate_machine("keeper-2");
+  start_processes(names);
+  simulator.run_for(1min);
+  simulator.get_network().heal_all();
+  simulator.run_for(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_ms(), 1000), "measure_error_ms");
 }
 
 TEST_F(SynchronizedClockTest, KeepersRestartAfterAMonthAtNewAddresses) {
