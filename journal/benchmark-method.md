@@ -58,3 +58,18 @@ stopped the loop twice, and the second stop ended the wait for the followers at 
 The p99 time-to-final of 9.4 s in such a run is saturation: 20,000 separate follows send 240,000 requests a second. Three
 keepers ran at 100% with a p99 of 0.7 s, and 11.8 s when the whole run had six cores. Six keepers at a third of the
 event rate had 39 ms. Sharing partition watches between a session's follows would remove those requests; it is not built.
+
+## Starved load hosts
+
+At full size, about a tenth of the load hosts lose most of their CPU time, and their events dominated the tails. Each earlier analysis separated them by hand, and only for acknowledgements.
+
+| Option | Result |
+|---|---|
+| A writer marks its late events in their payloads | It cannot know of the stalls after the append, and the payloads would change |
+| Omitting the results of hosts with much stolen time | The other readers' histograms still have the events that those hosts wrote |
+| Each reader keeps a histogram for each writing process and phase, and the merge omits the starved ones on both sides | Chosen. It adds two samples per event |
+
+A process counts as starved in a phase if an idle thread wakes over 20 ms late at p99. That needs no counter of the machine, and the late start of appends had that p99 on the slowest tenth of the hosts. The thread's wake-ups are an open loop,
+so a stall counts by its duration. In a check in which the hot story's only reader was stopped for 1 s, p99 was 1,278 ms with it and 132 ms without.
+
+The event's timestamp divides its time-to-final into the writer's and the reader's part, without a new field in the payload.

@@ -91,3 +91,4 @@ fell to 4 KiB, which is four events per round trip, and the writer fell behind u
 
 The writer now subtracts the reply's delay, which follows from the keeper's time in the reply. In the simulator, a process that runs for 20 of every 200 ms and appends 200 events/s had 831 pending events after 5 s, and now has at most 80.
 Delays on the way to the keeper still count, also those in the client's own machine. **This was not measured on real machines.** The window no longer reacts to a queue on the way back, where requests do not travel.
+Those delays later led to [a floor for the window](window-floor.md).

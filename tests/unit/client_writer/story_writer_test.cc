@@ -1,6 +1,7 @@
 #include "client/write/story_writer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <array>
 #include <deque>
@@ -582,10 +583,10 @@ struct SteadyWriterTest : StoryWriterTest {
     append_steadily(2s);
   }
 
-  void append_steadily(Duration duration) {
+  void append_steadily(Duration duration, size_t payload_bytes = kKiB) {
     for (; duration > 0ns; duration -= 5ms) {
       const std::string number = std::to_string(results.size());
-      append_event({.payload = number + std::string(kKiB, ' '), .run_id = "0"});
+      append_event({.payload = number + std::string(payload_bytes, ' '), .run_id = "0"});
       simulator.run_for(5ms);
     }
   }
@@ -599,6 +600,16 @@ TEST_F(SteadyWriterTest, KeepsUpWhileItsRequestsAreDelayedRegardlessOfTheirSize)
   EXPECT_LE(count_pending_events(), 100);
   wait_for_results();
   expect_stored_once_in_run_order();
+}
+
+// See journal/window-floor.md.
+TEST_F(SteadyWriterTest, KnownIssueFastWriterWhoseRequestsAreDelayed) {
+  append_steadily(2s, 16 * kKiB);
+  ASSERT_LE(count_pending_events(), 100);
+  simulator.get_network().set_link_faults("keeper-0", {.receive_delay = 200ms});
+  append_steadily(3s, 16 * kKiB);
+  const int64_t pending_count = count_pending_events();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pending_count, 100), "pending_count");
 }
 
 TEST_F(SteadyWriterTest, SendsTheBacklogOfAFailoverInOneRoundTrip) {
