@@ -52,8 +52,26 @@ A second reader agreed, also with the cases of `test_run_supervision.py` that fo
 Another agreed with two more. `IdleMergerListsPacksAndSharedObjectsOncePerInterval` allows the six listings that [the search for temporary objects](bugs/erased-events-stay-in-copies.md) costs in its 20 intervals.
 `test_campaign_survives_kills_and_an_outage` finds the job below the watchdog, which now starts it.
 
-Two have had no second reader. `test_commands_of_the_runbook_back_up_and_restore` plants a real key, since its invented one now counts as another tool's. `test_lost_object_is_named_and_costs_only_its_range`
-repeats a call that ends in `OUTCOME_UNKNOWN`, as one did after a timed-out attempt on an overloaded machine, and still requires `DATA_LOSS`.
+## The second session
+
+Three tests are as strict as in 0.5.0 again.
+
+| Test | Now |
+|---|---|
+| `LeaseChecker`, checkpoints | A restart of a lease is exempt only if half of that lease has elapsed, and a renewal of its generation was running. A renewal without a reply explains one later restart for each leader that it asked |
+| `CachedLossTest.MergerThatMissedAnAcceptedLossContinuesNoScan` | Restored. The merger is cut off between the catalog's update and its notice, and must not serve its read-ahead |
+| `LeaseRenewerTest.DoesNotCountAnOutageTowardsALaterRefusal` | The keepers refuse renewals for 4 s after the outage, then accept them for 20 s, and then refuse for good. It requires that exact error |
+
+A model that wrote none of the next changes has read them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_commands_of_the_runbook_back_up_and_restore` | It plants a real key, since its invented one now counts as another tool's | Corrected. The restore must still remove it, and leave exactly the backup's files |
+| `test_lost_object_is_named_and_costs_only_its_range` | It repeats a call that ends in `OUTCOME_UNKNOWN`, at most five times | As strict. If such an attempt had been stored, the repetition would be a duplicate or a lost claim, and not the required `DATA_LOSS` |
+| `test_a_file_of_refused_events_that_is_not_private_gets_no_payload` | It waits for the second event's result before the flush | As strict about the files, and it now requires that event's success. It no longer shows that a flush which raises has waited for later events, which a spool does not promise on a slow cluster |
+| `test_released_cluster_opens_whole_and_moves_to_the_archive` | The timestamp shows that an event is new, instead of `duplicate` | As strict. A false duplicate would have a timestamp below the end of the complete replay before it |
+| `test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims` | It delays the mergers' work until the partitions are reopened | The assertions and faults are the same. **Its first version kept the race,** and the reader [changed the setting](bugs/acceptance-test-races-with-upload.md) |
+| [CI's phases](ci-phases.md#one-disk-for-sixteen-clusters) | The Python tests run beside no other tests, with their data on tmpfs | No test's limits, faults or assertions change, and no phase is dropped. **The environment is milder:** accidental stalls of the disk were a fault, and the failures that they caused were not shown to be the tests' |
 
 ## Arguments
 

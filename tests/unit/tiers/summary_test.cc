@@ -493,6 +493,15 @@ TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossSummarizesNoLostRange) {
   EXPECT_TRUE(is_data_loss(confirmation_));
 }
 
+TEST_F(CachedLossTest, MergerThatMissedAnAcceptedLossContinuesNoScan) {
+  request_.max_bytes = 1;
+  const Result<ReadTierReply> first_page = read_page(request_);
+  ASSERT_TRUE(first_page && first_page->next_position.timestamp < lost_.end);
+  miss_accepted_loss();
+  request_.position = first_page->next_position;
+  EXPECT_FALSE(read_page(request_));
+}
+
 TEST_F(CachedLossTest, MergerContinuesNoScanAfterAnAcceptedLoss) {
   request_.max_bytes = 1;
   const Result<ReadTierReply> first_page = read_page(request_);
