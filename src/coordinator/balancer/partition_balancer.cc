@@ -29,6 +29,16 @@ void add_partition_change(Transaction& transaction, const StoredRecord<Partition
   }
 }
 
+// A record is large while its log has many untrimmed epochs. Returns at least 1, and leaves room for the keys.
+size_t count_fitting_changes(const std::vector<PartitionRecord>& changes) {
+  size_t size_bytes = 0;
+  for (size_t index = 0; index < changes.size(); ++index) {
+    size_bytes += (1 + changes[index].assignees.size()) * serialize_versioned(changes[index]).size();
+    if (size_bytes > Transaction::kMaxSizeBytes / 2) return std::max<size_t>(index, 1);
+  }
+  return changes.size();
+}
+
 void log_placement(const PartitionRecord& partition) {
   std::vector<std::string_view> names;
   for (const NodeEndpoint& assignee : partition.assignees) names.push_back(assignee.name);
@@ -53,18 +63,22 @@ void PartitionBalancer::commit_next_changes() {
   if (changes.empty()) return;
   RecordCache<PartitionRecord>& records = context_.cluster.get_partition_records();
   Transaction transaction;
+  const size_t planned_count = changes.size();
+  changes.resize(count_fitting_changes(changes));
+  const bool has_more = planned_count == kMaxChangeCount || changes.size() < planned_count;
   for (const PartitionRecord& partition : changes) {
     add_partition_change(transaction, records.get_stored_record(make_partition_key(partition.id)), partition);
   }
   is_committing_ = true;
-  auto on_committed = [this, &records, changes = std::move(changes)](const Result<std::optional<Revision>>& revision) {
+  auto on_committed = [this, &records, has_more,
+                       changes = std::move(changes)](const Result<std::optional<Revision>>& revision) {
     is_committing_ = false;
     if (!revision || !*revision) return STORYLOG_COVER("coordinator.placement_not_confirmed");
     for (const PartitionRecord& partition : changes) {
       log_placement(partition);
       records.observe_record(make_partition_key(partition.id), {partition, **revision});
     }
-    if (changes.size() == kMaxChangeCount) commit_next_changes();
+    if (has_more) commit_next_changes();
   };
   context_.node.metadata.commit_transaction(std::move(transaction), scope_.bind(std::move(on_committed)));
 }

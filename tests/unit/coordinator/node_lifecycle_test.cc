@@ -46,6 +46,20 @@ TEST_F(NodeLifecycleTest, RemovedKeepersCanBeDestroyed) {
   EXPECT_EQ(call_coordinator(GetClusterStatusRequest{})->keepers.registered_count, 3U);
 }
 
+// The long name stands for thousands of untrimmed epochs.
+TEST_F(NodeLifecycleTest, DeadKeeperIsReplacedAlthoughThePartitionRecordsAreLarge) {
+  start_cluster(6);
+  simulator_.run_for(2s);
+  for (const KeyValue& entry : simulator_.get_metadata().list_keys(std::string(kPartitionPrefix)).entries) {
+    PartitionRecord record = *deserialize_versioned<PartitionRecord>(entry.value);
+    record.epochs.insert(record.epochs.begin(), {.members = {{{std::string(150 * kKiB, 'k'), "absent:1"}}}});
+    simulator_.get_metadata().put_key(entry.key, serialize_versioned(record));
+  }
+  ASSERT_GT(count_assignments("keeper-0"), 1U);
+  stop_node("keeper-0");
+  EXPECT_TRUE(wait_until([&] { return count_assignments("keeper-0") == 0; }));
+}
+
 TEST_F(NodeLifecycleTest, RemovalContinuesWithoutItsCallerButADrainRemovesNothing) {
   start_cluster(5);
   store_events();
