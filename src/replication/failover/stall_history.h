@@ -79,7 +79,7 @@ class StallHistory {
   static constexpr double kExtensionPerStolenShare = 5;  // This and the next are multiples of failover_timeout.
   static constexpr double kMaxExtensionFactor = 1.5;
   static constexpr Duration kSteadyDelay = std::chrono::milliseconds(10);
-  static constexpr Duration kMinObservationDuration = std::chrono::seconds(12);
+  static constexpr Duration kMinObservationDuration = std::chrono::seconds(6);
   static constexpr Duration kMinStallGap = std::chrono::seconds(1);  // Closer delays belong to one stall.
 
   const Duration max_timeout_;

@@ -32,6 +32,12 @@ TEST_P(FailureDetectorTest, ReplacesAPausedLeaderAfterTheSilenceTimeout) {
   EXPECT_LT(measure_freeze(1s) / 1ms, 110);
 }
 
+TEST_P(FailureDetectorTest, ReplacesAPausedLeaderOfANewSteadyCluster) {
+  simulator_.run_for(7s);
+  get_process(0).pause();
+  EXPECT_LT(measure_freeze(1s) / 1ms, 110);
+}
+
 TEST_P(FailureDetectorTest, ReplacesALeaderWithoutPowerAfterTheSilenceTimeout) {
   wait_until_steady();
   get_machine(0).cut_power();

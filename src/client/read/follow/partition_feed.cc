@@ -50,7 +50,7 @@ uint64_t PartitionFeed::add_subscription(SubscriptionTable::Subscriber& subscrib
                           std::max(context.get_parameters().timeout / 2, 2 * kHedgeDelay));
   if (!call_.is_active()) {
     peak_update_gap_ = kHedgeDelay * 2 / 3;
-    peak_update_age_ = kIdleUpdateInterval / 2;
+    peak_update_age_ = kIdleUpdateInterval / 4;
     excess_update_age_ = {};
     progress_time_ = update_time_ = session_.get_runtime().get_monotonic_time();
     start_call();
