@@ -19,6 +19,8 @@ bool Follower::handle_replicate(const ReplicateRequest& request, const SharedByt
     if (auto current = check_epoch(epoch); !current) return responder.send_error(current.error());
     responder.send_reply(state_.get_status());
   }));
+  if (!request.entries.empty())
+    state_.context.schedule_sync(request.entries.back().clock, request.slot_interval, SyncPacer::Role::kFollower);
   return true;
 }
 

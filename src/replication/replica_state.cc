@@ -7,7 +7,6 @@
 #include "metadata/keys.h"
 #include "metadata/records.h"
 #include "replication/failover/membership.h"
-#include "replication/leader/entry_pacer.h"
 
 namespace storylog {
 namespace {
@@ -27,9 +26,7 @@ ReplicationContext::ReplicationContext(NodeContext node_context, const Replicati
       control_rpc(node.runtime),
       replicate_rpc(node.runtime, /*has_priority=*/true),
       fetch_rpc(node.runtime),
-      local_handler(handler) {
-  wal.set_batch_delay([this] { return compute_sync_delay(node.clock.get_time()); });
-}
+      local_handler(handler) {}
 
 ReplicaStatus ReplicationContext::get_node_status() const {
   return {.incarnation = node.self.incarnation,

@@ -12,6 +12,7 @@
 #include "replication/log/disk_reserve.h"
 #include "replication/log/entry_store.h"
 #include "replication/replication_options.h"
+#include "replication/sync_pacer.h"
 #include "role/node_context.h"
 #include "rpc/rpc_client.h"
 #include "schema/replication_messages.h"
@@ -49,6 +50,11 @@ struct ReplicationContext {
     return keeper.name == node.self.name && keeper.address == node.self.address;
   }
 
+  // Sets the time by which the WAL starts to sync an entry that it has just received. See SyncPacer.
+  void schedule_sync(Timestamp entry_clock, Duration slot_interval, SyncPacer::Role role) {
+    wal.set_max_batch_delay(sync_pacer.record_entry(entry_clock, slot_interval, role));
+  }
+
   // Returns the status of a replica that has no record and no entries.
   ReplicaStatus get_node_status() const;
   // Returns the delay of a commit or a peer's sync that this keeper's own disk could have caused too. Timeouts are
@@ -73,6 +79,7 @@ struct ReplicationContext {
   const NodeContext node;
   const ReplicationOptions options;
   Wal wal;
+  SyncPacer sync_pacer;
   EntryCache cache;
   std::unique_ptr<WorkerPool> readers;
   // Separate connections, so that a fence never queues behind entries, nor new entries behind a catch-up.

@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kMinEntryGap = 2ms;
 constexpr Duration kFrequentClosesDuration = 300ms;
-// While the cluster clock is slewed, the timer of a slot can expire just before it.
-constexpr Duration kSlotTolerance = 200us;
 constexpr Duration kMinCloseInterval = kShortTick / 2;
 
 MonotonicTime find_next_slot(EntryPacer::Instant after, Duration interval) {
@@ -25,12 +23,6 @@ MonotonicTime find_next_main_slot(EntryPacer::Instant after) {
 }
 
 }  // namespace
-
-Duration compute_sync_delay(Timestamp cluster_time) {
-  constexpr Duration kEntryArrivalTime = 500us;
-  const Duration delay = compute_slot_delay(cluster_time - kEntryArrivalTime, kMinSlotInterval);
-  return delay <= kEntryArrivalTime + kSlotTolerance / 2 ? delay : 0ns;
-}
 
 void EntryPacer::set_tick(Duration tick) {
   STORYLOG_CHECK(tick >= 0ns && tick <= kLongTick, "tick={}", tick);
@@ -63,6 +55,11 @@ MonotonicTime EntryPacer::get_close_time() const {
   return std::max(uses_all_slots ? find_next_slot(after, std::max(get_slot_interval(tick_), kMinCloseInterval))
                                  : find_next_main_slot(after),
                   entry_time + kMinEntryGap);
+}
+
+Duration EntryPacer::get_due_slot_interval() const {
+  const bool is_at_slot = requested_slot_ <= get_close_time() || last_entry_.monotonic_time < frequent_closes_end_;
+  return immediate_request_count_ == 0 && is_at_slot ? get_slot_interval(tick_) : 0ns;
 }
 
 MonotonicTime EntryPacer::get_due_time(bool has_uncommitted_entry) const {

@@ -16,6 +16,9 @@ class EntryPacer {
     Timestamp cluster_time;
   };
 
+  // While the cluster clock is slewed, the timer of a slot can expire just before it.
+  static constexpr Duration kSlotTolerance = 200us;
+
   explicit EntryPacer(Duration idle_interval) : idle_interval_(idle_interval) {}
 
   Duration get_tick() const { return tick_; }
@@ -28,6 +31,8 @@ class EntryPacer {
   // Notes an entry, which serves all requests so far.
   void record_entry(Instant now);
   MonotonicTime get_due_time(bool has_uncommitted_entry) const;
+  // Returns ReplicateRequest::slot_interval for the entry that is due.
+  Duration get_due_slot_interval() const;
 
  private:
   MonotonicTime get_close_time() const;
@@ -41,9 +46,5 @@ class EntryPacer {
   MonotonicTime frequent_closes_end_;
   MonotonicTime shared_tick_end_;
 };
-
-// Returns how long a WAL batch that could start at `cluster_time` waits. All leaders write their entries at the same
-// slots, so a batch that starts shortly after one takes the entries of all of the keeper's partitions.
-Duration compute_sync_delay(Timestamp cluster_time);
 
 }  // namespace storylog

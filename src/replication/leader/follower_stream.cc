@@ -57,7 +57,8 @@ void FollowerStream::send_request(const std::vector<LogEntry>& entries) {
                            .first_index = entries.front().index,
                            .entries = std::move(batch.headers),
                            .has_normal_peers = has_normal_peers_,
-                           .silence_timeout = state_.get_announced_silence_timeout()};
+                           .silence_timeout = state_.get_announced_silence_timeout(),
+                           .slot_interval = entries.front().index == log_end_ ? slot_interval_ : 0ns};
   if (request.commit_index == 0)
     request.was_leader_slow =
         state_.context.slow_leader_hold_down.was_recently_active(state_.context.get_monotonic_time());

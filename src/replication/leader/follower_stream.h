@@ -18,6 +18,8 @@ class FollowerStream {
   bool is_suspended() const { return state_.context.get_monotonic_time() < suspension_end_; }
   // See ReplicateRequest.
   void set_normal_peers(bool has_normal_peers) { has_normal_peers_ = has_normal_peers; }
+  // Applies to the last entry of the leader's log.
+  void set_slot_interval(Duration slot_interval) { slot_interval_ = slot_interval; }
 
   const EpochMember& get_member() const { return member_; }
   LogIndex get_synced_index() const { return synced_index_; }
@@ -61,6 +63,7 @@ class FollowerStream {
   bool has_restarted_ = false;
   bool is_clock_ahead_ = false;
   bool has_normal_peers_ = false;
+  Duration slot_interval_{};
   ReplicaStatus status_;
   MonotonicTime suspension_end_ = MonotonicTime::min();
   MonotonicTime last_acknowledgement_time_;

@@ -36,7 +36,7 @@ Leader::Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntr
   append_entry({epoch_.checkpoint_index, advance_clock()});
 }
 
-void Leader::append_entry(const LogEntry& entry) {
+void Leader::append_entry(const LogEntry& entry, Duration slot_interval) {
   STORYLOG_CHECK(entry.index == log_end_ + 1 && entry.content.payload.size() <= kMaxEntryBytes,
                  "index={} log_end={} size_bytes={}", entry.index, log_end_, entry.content.payload.size());
   log_end_ = entry.index;
@@ -52,8 +52,10 @@ void Leader::append_entry(const LogEntry& entry) {
     synced_index_ = index;
     update_commit_index();
   }));
+  state_.context.schedule_sync(entry.clock, slot_interval, SyncPacer::Role::kLeader);
   for (const auto& follower : followers_) {
     follower->set_normal_peers(are_members_normal_except(follower->get_member().node.name));
+    follower->set_slot_interval(slot_interval);
     follower->send_entries();
   }
 }
@@ -117,9 +119,9 @@ void Leader::request_frequent_closes() {
   schedule_entry();
 }
 
-void Leader::flush_entry() {
+void Leader::create_entry(Duration slot_interval) {
   EntryContent content = state_machine_->take_entry_content();
-  append_entry({log_end_ + 1, advance_clock(), std::move(content)});
+  append_entry({log_end_ + 1, advance_clock(), std::move(content)}, slot_interval);
   schedule_entry();
 }
 
@@ -156,7 +158,7 @@ void Leader::schedule_entry() {
 
 void Leader::add_entry_if_due() {
   const std::optional<MonotonicTime> due_time = get_next_entry_time();
-  if (due_time && *due_time <= state_.context.get_monotonic_time()) return flush_entry();
+  if (due_time && *due_time <= state_.context.get_monotonic_time()) return create_entry(pacer_.get_due_slot_interval());
   schedule_entry();
 }
 

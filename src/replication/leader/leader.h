@@ -38,7 +38,7 @@ class Leader {
   LogIndex get_next_index() const { return log_end_ + 1; }
   void request_entry(EntryTiming timing);
   void set_tick(Duration tick);
-  void flush_entry();
+  void flush_entry() { create_entry(/*slot_interval=*/0ns); }
   void request_frequent_closes();
 
   // Updates get_latencies(). Call it several times a second.
@@ -73,7 +73,9 @@ class Leader {
 
  private:
   bool may_displace_followers() const;
-  void append_entry(const LogEntry& entry);
+  // See ReplicateRequest::slot_interval.
+  void create_entry(Duration slot_interval);
+  void append_entry(const LogEntry& entry, Duration slot_interval = 0ns);
   EntryPacer::Instant read_clocks() const;
   // Returns when the next entry is due, or nullopt while too many are uncommitted.
   std::optional<MonotonicTime> get_next_entry_time() const;

@@ -205,16 +205,25 @@ void Wal::discard_all_records() {
   schedule_batch();
 }
 
-void Wal::schedule_batch() {
-  if (sync_start_time_ || std::exchange(is_batch_scheduled_, true)) return;
-  if (const Duration delay = get_batch_delay_(); delay > 0ns)
-    return batch_timer_->start(delay, [this] { start_batch(); });
-  runtime_.post_task(scope_.bind([this] { start_batch(); }));
+void Wal::set_max_batch_delay(Duration delay) {
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + delay;
+  if (queued_batch_.start_deadline && *queued_batch_.start_deadline <= deadline) return;
+  queued_batch_.start_deadline = deadline;
+  schedule_batch();
 }
 
-void Wal::start_batch() {
+void Wal::schedule_batch() {
+  if (sync_start_time_ || std::exchange(is_batch_scheduled_, true)) return;
+  batch_timer_->cancel();
+  runtime_.post_task(scope_.bind([this] { start_batch_if_due(); }));
+}
+
+void Wal::start_batch_if_due() {
   is_batch_scheduled_ = false;
-  sync_start_time_ = runtime_.get_monotonic_time();
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  if (const MonotonicTime deadline = queued_batch_.start_deadline.value_or(now); deadline > now)
+    return batch_timer_->start(deadline - now, [this] { start_batch_if_due(); });
+  sync_start_time_ = now;
   active_batch_ = std::exchange(queued_batch_, {});
   if (!active_batch_.writes.empty()) active_batch_.progress_slot = progress_.encode_slot();
   submit_active_batch();

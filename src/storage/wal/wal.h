@@ -79,8 +79,9 @@ class Wal {
   void discard_all_records();
   // Deletes the files that wait to be reused, if that frees at least `min_bytes`.
   void delete_spare_files(uint64_t min_bytes) { files_.try_delete_spare_files(min_bytes); }
-  // Makes each batch wait for further records, for the duration that `get_delay` returns when the batch could start.
-  void set_batch_delay(std::function<Duration()> get_delay) { get_batch_delay_ = std::move(get_delay); }
+  // Lets the next batch wait for further records, but for no longer than any `delay` that was set for it. Without a
+  // call, a batch starts at the end of the loop iteration. Requires that a record or a waiter was just added.
+  void set_max_batch_delay(Duration delay);
   // Sets whether the next file may be written ahead with zeros. It may by default.
   void set_preallocation(bool is_enabled) { is_preallocation_enabled_ = is_enabled; }
 
@@ -94,6 +95,7 @@ class Wal {
   struct Batch {
     std::vector<FileWrite> writes;
     std::vector<Task> waiters;
+    std::optional<MonotonicTime> start_deadline;
     std::string progress_slot;  // Stored after the syncs, and before any waiter runs.
   };
   enum class WriteOutcome { kSynced, kDiskFull };
@@ -104,7 +106,7 @@ class Wal {
   void append_header(const WalRecord& record);
   void append_bytes(SharedBytes bytes);
   void schedule_batch();
-  void start_batch();
+  void start_batch_if_due();
   void submit_active_batch();
   void finish_active_batch(const Result<WriteOutcome>& outcome);
   void prepare_next_file(const FileWrite& write);
@@ -136,7 +138,6 @@ class Wal {
   std::optional<MonotonicTime> sync_start_time_;
   std::array<Duration, 2> peak_sync_durations_{};  // Of the current interval and the previous one.
   MonotonicTime peak_interval_end_;
-  std::function<Duration()> get_batch_delay_ = [] { return Duration::zero(); };
   std::unique_ptr<Timer> batch_timer_;
   std::unique_ptr<Timer> retry_timer_;
   CallbackScope scope_;

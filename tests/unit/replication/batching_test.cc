@@ -1,4 +1,5 @@
 #include "replication/leader/entry_pacer.h"
+#include "replication/sync_pacer.h"
 #include "schema/protocol/tick.h"
 #include "unit/replication/partition_fixture.h"
 
@@ -40,12 +41,42 @@ TEST_F(BatchingTest, SteadyRequestsGetOneEntryPerSlot) {
   }
 }
 
-TEST(SyncDelayTest, BatchWaitsOnlyAtASlot) {
-  const Timestamp slot(1h);
-  EXPECT_EQ(compute_sync_delay(slot), 500us);
-  EXPECT_EQ(compute_sync_delay(slot + 400us), 100us);
-  for (Duration phase = 500us; phase < kMinSlotInterval - 100us; phase += 100us)
-    EXPECT_EQ(compute_sync_delay(slot + phase), 0ns);
+class SyncPacerTest : public testing::Test {
+ protected:
+  using Delays = std::vector<Duration>;
+
+  // Records the keeper's own entry and then those of other leaders, at the main slot of the next long tick.
+  Delays record_slot(size_t entry_count) {
+    slot_time_ += kLongTick;
+    Delays delays;
+    for (Duration lateness = -100us; delays.size() < entry_count; lateness += 3ms) {
+      delays.push_back(pacer_.record_entry(slot_time_ + lateness, kShortTick,
+                                           delays.empty() ? SyncPacer::Role::kLeader : SyncPacer::Role::kFollower));
+    }
+    return delays;
+  }
+
+  Timestamp slot_time_{1h + 7500us};
+  SyncPacer pacer_;
+};
+
+TEST_F(SyncPacerTest, BatchWaitsOnlyForTheEntriesThatTheSlotHadLately) {
+  EXPECT_EQ(record_slot(3), Delays({0ns, 0ns, 0ns}));
+  EXPECT_EQ(record_slot(3), Delays({4500us, 3ms, 0ns}));
+  EXPECT_EQ(pacer_.record_entry(slot_time_ + kShortTick, kShortTick, SyncPacer::Role::kLeader), 0ns);
+  EXPECT_EQ(record_slot(2), Delays({4500us, 3ms}));
+  record_slot(2);
+  EXPECT_EQ(record_slot(2), Delays({4500us, 0ns}));
+  slot_time_ += 1h;
+  EXPECT_EQ(record_slot(1), Delays({0ns}));
+}
+
+TEST_F(SyncPacerTest, EntryWithoutAValidSlotNeverWaits) {
+  record_slot(3);
+  record_slot(1);
+  for (const Duration interval : {Duration::min(), 0ns, 1ns, Duration::max()})
+    EXPECT_EQ(pacer_.record_entry(slot_time_, interval, SyncPacer::Role::kFollower), 0ns);
+  EXPECT_EQ(pacer_.record_entry(slot_time_ - kLongTick, kShortTick, SyncPacer::Role::kFollower), 0ns);
 }
 
 // Times are relative to a multiple of all ticks in cluster time.
@@ -86,6 +117,16 @@ TEST_F(EntryPacerTest, ImmediateRequestWaitsNeitherForASlotNorForItsCommit) {
   request_entry(kImmediate, 9ms);
   EXPECT_LE(get_due_time(), 9ms);
   EXPECT_EQ(get_due_time(/*has_uncommitted_entry=*/true), 10ms);
+}
+
+TEST_F(EntryPacerTest, OnlyAnEntryThatWaitsForASlotMayDelayItsSync) {
+  pacer_.set_tick(kLongTick);
+  record_entry(0ms);
+  EXPECT_EQ(pacer_.get_due_slot_interval(), 0ns);
+  request_entry(kTick, 1ms);
+  EXPECT_EQ(pacer_.get_due_slot_interval(), kShortTick);
+  request_entry(kImmediate, 2ms);
+  EXPECT_EQ(pacer_.get_due_slot_interval(), 0ns);
 }
 
 TEST_F(EntryPacerTest, NoRequestWaitsOnceTheTickHasEnded) {

@@ -106,6 +106,28 @@ TEST_F(WalTest, KeepsSyncedRecordsThroughPowerLoss) {
   EXPECT_GT(synced_indexes_.size(), 100);
 }
 
+TEST_F(WalTest, BatchStartsAtTheEarliestDeadlineOfItsRecords) {
+  start_process();
+  for (const Duration delay : {100ms, 1000ms}) {
+    append_record();
+    wal_->set_max_batch_delay(delay);
+  }
+  simulator_.run_for(99ms);
+  EXPECT_THAT(synced_indexes_, ElementsAre());
+  simulator_.run_for(10ms);
+  EXPECT_THAT(synced_indexes_, ElementsAre(1, 2));
+
+  for (const Duration delay : {1000ms, 0ms}) {
+    append_record();
+    wal_->set_max_batch_delay(delay);
+    simulator_.run_for(10ms);
+  }
+  EXPECT_THAT(synced_indexes_, ElementsAre(1, 2, 3, 4));
+  append_record();
+  simulator_.run_for(10ms);
+  EXPECT_EQ(synced_indexes_.size(), 5);
+}
+
 TEST_F(WalTest, RecoveredRecordsAreDurable) {
   for (int round = 0; round < 40; ++round) {
     start_process();
