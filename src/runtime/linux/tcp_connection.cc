@@ -65,7 +65,7 @@ void TcpConnection::handle_events(uint32_t events) {
 
 // Reads once. The socket is level-triggered, so any remainder is read after the other connections had their turn.
 void TcpConnection::receive_bytes() {
-  last_receive_time_ = loop_.get_poll_time();
+  delayed_ack_end_time_ = loop_.get_poll_time() + kDelayedAckTimeout;
   prefetch_object(send_queue_);
   prefetch_object(*handlers_);
   prefetch_memory(receiver_state_);
@@ -86,7 +86,11 @@ void TcpConnection::flush_queue() {
   }
   if (auto result = send_queue_.send_bytes(socket_); !result) return report_closure(result.error().message);
   // After this long without data to carry an ACK, Linux stops delaying ACKs, which costs a packet per exchange.
-  if (loop_.get_poll_time() - last_receive_time_ >= kDelayedAckTimeout) enable_delayed_acks(socket_);
+  // It does that once for each receive, so a stream that only sends needs no further system call.
+  if (loop_.get_poll_time() >= delayed_ack_end_time_) {
+    enable_delayed_acks(socket_);
+    delayed_ack_end_time_ = MonotonicTime::max();
+  }
   set_connected_state(send_queue_.get_size_bytes() == 0 ? State::kWritable : State::kSendBufferFull);
 }
 

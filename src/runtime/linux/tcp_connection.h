@@ -50,7 +50,7 @@ class TcpConnection final : public Connection {
   // Shared, so that a running handler outlives a connection that it destroys.
   std::shared_ptr<const Handlers> handlers_;
   MemoryRange receiver_state_;
-  MonotonicTime last_receive_time_;
+  MonotonicTime delayed_ack_end_time_;
   FlushTask flush_task_;
   SendQueue send_queue_;
   bool is_reading_enabled_ = true;
