@@ -43,7 +43,7 @@ struct KeeperOptions {
   std::vector<Setting> list_settings() {
     std::vector<Setting> settings = {
         {"keeper.min_tick", &min_tick,
-         "Shortest time for which writers collect events; 10ms trades latency for CPU time", "0s..20ms"},
+         "Shortest time for which writers collect events; 10ms trades latency for CPU time", "0s..40ms"},
         {"keeper.snapshot_interval", &snapshot_interval, "Time between snapshots of a partition with little traffic",
          "100ms..1d"},
     };

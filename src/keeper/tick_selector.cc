@@ -58,6 +58,7 @@ void TickSelector::count_registration(size_t id_count) {
 }
 
 void TickSelector::count_commit(Duration latency) {
+  overload_detector_.count_commit(latency);
   ++counts_.commits;
   // The limit keeps one stall from deciding the mean.
   counts_.commit_seconds += convert_to_seconds(std::clamp(latency, 0ns, 2 * kMaxFastCommitLatency));
@@ -90,12 +91,15 @@ double TickSelector::predict_work_ratio(const Level& level) const {
   return predict_work(level) / predict_work(get_level());
 }
 
-// A factor above 1 would show all keepers of a busy cluster as saturated, and leave the balancer no destination.
+// A factor above 1 at kLongTick would show all keepers of a busy cluster as saturated, and leave the balancer no
+// destination. An overloaded keeper must not become one.
 double TickSelector::compute_load_factor() const {
+  if (level_index_ > std::max(kLongTickLevelIndex, min_level_index_)) return predict_work_ratio(kLevels[kLongTickLevelIndex]);
   return is_idle_ || level_index_ >= kShortTickLevelIndex ? 1 : predict_work_ratio(kLevels[kShortTickLevelIndex]);
 }
 
 bool TickSelector::is_level_sufficient(size_t level_index, double margin) const {
+  if (level_index == kLongTickLevelIndex) return !overload_detector_.is_overloaded();
   const Level& level = kLevels.at(level_index);
   const double max_commit_seconds = (1 - margin) * convert_to_seconds(kMaxFastCommitLatency) * rates_.commits;
   return utilization_ * predict_work_ratio(level) <= (1 - margin) * level.max_utilization &&
@@ -144,9 +148,10 @@ void TickSelector::change_level(size_t level_index) {
   has_exceeded_limit_ = false;
 }
 
-void TickSelector::update_tick(Duration interval, double utilization, bool is_loop_bottleneck) {
+void TickSelector::update_tick(Duration interval, double utilization, bool is_loop_bottleneck, double machine_saturation) {
   loop_bottleneck_share_ += ((is_loop_bottleneck ? 1 : 0) - loop_bottleneck_share_) / 8;
   update_averages(interval, utilization);
+  overload_detector_.finish_interval(interval, is_loop_bottleneck ? 0 : machine_saturation, rates_.events);
   level_duration_ += interval;
   while (level_index_ + 1 < kLevels.size() && !is_level_sufficient(level_index_, 0)) change_level(level_index_ + 1);
   if (level_index_ > min_level_index_ && level_duration_ >= min_level_duration_ &&

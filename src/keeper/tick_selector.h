@@ -5,9 +5,12 @@
 #include <cstdint>
 
 #include "core/identifiers.h"
+#include "keeper/overload_detector.h"
 #include "schema/protocol/tick.h"
 
 namespace storylog::keeper {
+
+constexpr Duration kOverloadTick = 2 * kLongTick;
 
 // Chooses the least batching at which a keeper has CPU time to spare; see docs/internals/tick.md. Performs no I/O.
 //
@@ -22,14 +25,15 @@ class TickSelector {
   // `latency` is the time from the creation of a leader's entry until its commit.
   void count_commit(Duration latency);
   // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper. For
-  // `is_loop_bottleneck`, see CpuMeter.
-  void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false);
+  // the other parameters, see CpuMeter.
+  void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false, double machine_saturation = 0);
 
   // Returns the tick of the log entries.
   Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
   // Returns the tick to announce to the writers of a story.
   Duration get_writer_tick(bool is_story_split = false) const;
-  // Returns the share of the keeper's utilization that would remain at kShortTick, which the balancer compares.
+  // Returns the factor that converts the keeper's utilization to that at the nearest of kShortTick and kLongTick, which
+  // the balancer compares.
   double compute_load_factor() const;
 
  private:
@@ -38,11 +42,13 @@ class TickSelector {
     Duration writer_tick;
     double max_utilization;
   };
-  static constexpr std::array<Level, 4> kLevels = {{{kShortTick / 2, kMinTick, 0.85},
+  static constexpr std::array<Level, 5> kLevels = {{{kShortTick / 2, kMinTick, 0.85},
                                                     {kShortTick, kMinTick, 0.92},
                                                     {kShortTick, kShortTick, 0.88},
-                                                    {kLongTick, kLongTick, 1}}};
+                                                    {kLongTick, kLongTick, 1},
+ {kOverloadTick, kOverloadTick, 1}}};
   static constexpr size_t kShortTickLevelIndex = 2;
+  static constexpr size_t kLongTickLevelIndex = 3;
 
   // Work is in units of the CPU time that one event takes.
   struct Load {
@@ -73,6 +79,7 @@ class TickSelector {
   Load counts_;                       // This and the next are since the last update.
   std::bitset<16384> writer_hashes_;
   Load rates_;
+  OverloadDetector overload_detector_;
   double writer_count_ = 0;
   double utilization_ = 0;
   double work_rate_ = 0;    // In the last interval.

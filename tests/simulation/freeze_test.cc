@@ -41,7 +41,9 @@ Duration measure_freeze(uint64_t seed, Duration min_tick, const std::function<vo
 void expect_short_freezes(const std::function<void(Simulator&, Host&)>& inject_fault) {
   for (uint64_t seed = 0; seed < 6; ++seed) {
     EXPECT_LE(measure_freeze(seed, {}, inject_fault) / 1ms, 500) << "seed=" << seed;
-    EXPECT_LE(measure_freeze(seed, kLongTick, inject_fault) / 1ms, 500) << "longest tick, seed=" << seed;
+    EXPECT_LE(measure_freeze(seed, kLongTick, inject_fault) / 1ms, 500) << "long tick, seed=" << seed;
+    if (seed >= 2) continue;
+    EXPECT_LE(measure_freeze(seed, 2 * kLongTick, inject_fault) / 1ms, 500) << "overload tick, seed=" << seed;
   }
 }
 

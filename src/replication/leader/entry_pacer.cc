@@ -25,7 +25,7 @@ MonotonicTime find_next_main_slot(EntryPacer::Instant after) {
 }  // namespace
 
 void EntryPacer::set_tick(Duration tick) {
-  STORYLOG_CHECK(tick >= 0ns && tick <= kLongTick, "tick={}", tick);
+  STORYLOG_CHECK(tick >= 0ns && get_slot_interval(tick) <= kLongTick, "tick={}", tick);
   tick_ = tick;
 }
 
@@ -50,7 +50,7 @@ MonotonicTime EntryPacer::get_close_time() const {
   const auto& [entry_time, entry_cluster_time] = last_entry_;
   if (entry_time >= frequent_closes_end_) return entry_time + idle_interval_;
   // Registered appends become ready throughout a tick, and wait for a slot of every shard.
-  const bool uses_all_slots = tick_ < kLongTick || entry_time < shared_tick_end_;
+  const bool uses_all_slots = tick_ != kLongTick || entry_time < shared_tick_end_;
   const Instant after{entry_time + kSlotTolerance, entry_cluster_time + kSlotTolerance};
   return std::max(uses_all_slots ? find_next_slot(after, std::max(get_slot_interval(tick_), kMinCloseInterval))
                                  : find_next_main_slot(after),

@@ -12,6 +12,7 @@ constexpr Ticks kFastTicks(kShortTick / 2, kMinTick);
 constexpr Ticks kEntryBatchingTicks(kShortTick, kMinTick);
 constexpr Ticks kShortTicks(kShortTick, kShortTick);
 constexpr Ticks kLongTicks(kLongTick, kLongTick);
+constexpr Ticks kOverloadTicks(kOverloadTick, kOverloadTick);
 
 // A keeper whose utilization follows from the ticks that it selects. Its costs differ from the selector's estimates.
 class TickSelectorTest : public testing::Test {
@@ -30,7 +31,7 @@ class TickSelectorTest : public testing::Test {
       utilization_ =
           request_rate * 20e-6 + event_rate * 10e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
       const Ticks previous_ticks = get_ticks();
-      selector_.update_tick(100ms, std::min(utilization_, 1.0), is_loop_bottleneck_);
+      selector_.update_tick(100ms, std::min(utilization_, 1.0), is_loop_bottleneck_, machine_share_ * std::min(utilization_, 1.0));
       if (get_ticks() != previous_ticks) ++change_count_;
     }
     return get_ticks();
@@ -39,6 +40,7 @@ class TickSelectorTest : public testing::Test {
   Duration commit_latency_ = 1ms;
   double entry_seconds_ = 250e-6;
   bool is_loop_bottleneck_ = false;
+  double machine_share_ = 0.68;  // Of a saturated keeper's machine.
   double utilization_ = 0;
   int change_count_ = 0;
   TickSelector selector_{0ms};
@@ -73,6 +75,39 @@ TEST_F(TickSelectorTest, WritersOfASaturatedEventLoopDoNotSendTogether) {
   EXPECT_EQ(compute_send_delay(Timestamp(5ms), writer_tick), writer_tick);
   selector_ = TickSelector(kLongTick);
   EXPECT_EQ(apply_load(400, 200), kLongTicks);
+}
+
+TEST_F(TickSelectorTest, SaturatedMachineWithSlowCommitsHasTheOverloadTickUntilItsLoadFalls) {
+  EXPECT_EQ(apply_load(500, 200), kLongTicks);
+  commit_latency_ = 30ms;
+  EXPECT_EQ(apply_load(500, 200, 500ms), kOverloadTicks);
+  commit_latency_ = 8ms;
+  change_count_ = 0;
+  EXPECT_EQ(apply_load(500, 200, 30s), kOverloadTicks);
+  EXPECT_EQ(change_count_, 0);
+  EXPECT_GT(selector_.compute_load_factor(), 1.1);
+  EXPECT_EQ(apply_load(300, 200, 3s), kLongTicks);
+  EXPECT_EQ(selector_.compute_load_factor(), 1);
+}
+
+TEST_F(TickSelectorTest, SlowCommitsAloneAreNoOverload) {
+  apply_load(500, 200);
+  for (int stall = 0; stall < 10; ++stall) {
+    commit_latency_ = 300ms;
+    EXPECT_EQ(apply_load(500, 200, 300ms), kLongTicks);
+    commit_latency_ = 8ms;
+    apply_load(500, 200, 300ms);
+  }
+  commit_latency_ = 30ms;
+  EXPECT_EQ(apply_load(250, 200), kLongTicks);
+  is_loop_bottleneck_ = true;
+  EXPECT_LT(apply_load(500, 200).second, kOverloadTick);
+}
+
+TEST_F(TickSelectorTest, KeeperWithFewEventsIsNotOverloadedByOtherProcesses) {
+  entry_seconds_ = 1;
+  commit_latency_ = 30ms;
+  EXPECT_EQ(apply_load(10, 200), kLongTicks);
 }
 
 TEST_F(TickSelectorTest, SlowCommitsLengthenOnlyTheSlots) {

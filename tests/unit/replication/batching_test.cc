@@ -35,7 +35,7 @@ TEST_F(BatchingTest, RequestsAndClosesShareOneEntryPerLongTick) {
 }
 
 TEST_F(BatchingTest, SteadyRequestsGetOneEntryPerSlot) {
-  for (const Duration tick : {kShortTick / 2, kShortTick, kLongTick}) {
+  for (const Duration tick : {kShortTick / 2, kShortTick, kLongTick, 2 * kLongTick}) {
     get_keeper(0).get_log()->set_tick(tick);
     EXPECT_NEAR(count_entries(kTick, 1, 300us), 600ms / get_slot_interval(tick), 1);
   }
