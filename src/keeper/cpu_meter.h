@@ -28,7 +28,9 @@ class CpuMeter {
   // The same, with the machine's share scaled so that a saturated machine equals a saturated loop.
   double get_tick_utilization() const;
   // Returns the busy share of the time in which the host ran the machine's virtual CPUs.
-  double get_machine_saturation() const { return std::min(machine_utilization_ / std::max(1 - stolen_share_, 0.1), 1.0); }
+  double get_machine_saturation() const {
+    return std::min(machine_utilization_ / std::max(1 - stolen_share_, 0.1), 1.0);
+  }
   // Returns false if the machine has several cores that would saturate before the event loop.
   bool is_loop_bottleneck() const;
 

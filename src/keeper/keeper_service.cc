@@ -302,7 +302,8 @@ void KeeperService::release_trimmed_memory() {
 void KeeperService::run_maintenance() {
   const Duration interval = resource_monitor_.take_sample(kMaintenanceInterval);
   const CpuMeter& cpu_meter = resource_monitor_.get_cpu_meter();
-  context_.tick_selector.update_tick(interval, cpu_meter.get_tick_utilization(), cpu_meter.is_loop_bottleneck(), cpu_meter.get_machine_saturation());
+  context_.tick_selector.update_tick(interval, cpu_meter.get_tick_utilization(), cpu_meter.is_loop_bottleneck(),
+                                     cpu_meter.get_machine_saturation());
   context_.node.keeper_statistics->tick = context_.tick_selector.get_writer_tick();
   for (auto& [partition, replica] : replicas_) replica.run_maintenance(interval);
   release_trimmed_memory();

@@ -14,16 +14,19 @@ namespace storylog::keeper {
 class OverloadDetector {
  public:
   bool is_overloaded() const { return is_overloaded_; }
+  // Returns whether most commits of the last interval were slow.
+  bool has_slow_commits() const { return has_slow_commits_; }
 
   void count_commit(Duration latency) { slow_commit_excess_ += latency > kMaxCommitLatency ? 1 : -1; }
 
   // `saturation` is that of CpuMeter. `event_rate` counts the events of the requests that a tick could combine.
   void finish_interval(Duration interval, double saturation, double event_rate) {
-    const bool has_slow_commits = std::exchange(slow_commit_excess_, 0) > 0;
+    has_slow_commits_ = std::exchange(slow_commit_excess_, 0) > 0;
     const bool is_saturated = saturation > kMaxSaturation && event_rate > kMinEventRate;
     // The remedy makes the commits fast, so they cannot show that the overload has ended.
-    const bool indicates_change = is_overloaded_ ? !is_saturated : is_saturated && has_slow_commits;
-    evidence_duration_ = std::max(evidence_duration_ + std::min(interval, kMaxSampleDuration) * (indicates_change ? 1 : -1), 0ns);
+    const bool indicates_change = is_overloaded_ ? !is_saturated : is_saturated && has_slow_commits_;
+    evidence_duration_ =
+        std::max(evidence_duration_ + std::min(interval, kMaxSampleDuration) * (indicates_change ? 1 : -1), 0ns);
     if (evidence_duration_ < (is_overloaded_ ? kEndDelay : kStartDelay)) return;
     is_overloaded_ = !is_overloaded_;
     evidence_duration_ = 0ns;
@@ -38,6 +41,7 @@ class OverloadDetector {
   static constexpr Duration kMaxSampleDuration = 150ms;  // A stall yields one long interval.
 
   bool is_overloaded_ = false;
+  bool has_slow_commits_ = false;
   int slow_commit_excess_ = 0;  // Over the fast commits of the current interval.
   Duration evidence_duration_{};
 };

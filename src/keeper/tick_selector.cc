@@ -64,13 +64,22 @@ void TickSelector::count_commit(Duration latency) {
   counts_.commit_seconds += convert_to_seconds(std::clamp(latency, 0ns, 2 * kMaxFastCommitLatency));
 }
 
+// Writers that send together save a small machine's network much CPU time, but only queue at a busy event loop.
+bool TickSelector::is_long_tick_unaligned() const {
+  return level_index_ == kLongTickLevelIndex && min_level_index_ < level_index_ && loop_bottleneck_share_ > 0.5;
+}
+
+Duration TickSelector::get_tick() const {
+  if (is_idle_) return 0ns;
+  // Unaligned requests wait up to a whole slot interval, and an event loop spends little of its time on entries.
+  return is_long_tick_unaligned() && !overload_detector_.has_slow_commits() ? kShortTick : get_level().entry_tick;
+}
+
 // An event of a split story waits for two commits and for all shards anyway, and each of its requests costs more.
 Duration TickSelector::get_writer_tick(bool is_story_split) const {
   constexpr double kMinBatchedWriterRate = 80;  // From here, kShortTick saves almost half of the requests.
   if (is_idle_) return 0ns;
-  // Writers that send together save a small machine's network much CPU time, but only queue at a busy event loop.
-  const bool is_long_tick_optional = min_level_index_ < level_index_ && get_level().writer_tick == kLongTick;
-  if (is_long_tick_optional && loop_bottleneck_share_ > 0.5) return kUnalignedLongTick;
+  if (is_long_tick_unaligned()) return kUnalignedLongTick;
   const bool saves_requests = is_story_split && compute_writer_rate() >= kMinBatchedWriterRate;
   return std::max(get_level().writer_tick, saves_requests ? kShortTick : 0ns);
 }
@@ -94,7 +103,8 @@ double TickSelector::predict_work_ratio(const Level& level) const {
 // A factor above 1 at kLongTick would show all keepers of a busy cluster as saturated, and leave the balancer no
 // destination. An overloaded keeper must not become one.
 double TickSelector::compute_load_factor() const {
-  if (level_index_ > std::max(kLongTickLevelIndex, min_level_index_)) return predict_work_ratio(kLevels[kLongTickLevelIndex]);
+  if (level_index_ > std::max(kLongTickLevelIndex, min_level_index_))
+    return predict_work_ratio(kLevels[kLongTickLevelIndex]);
   return is_idle_ || level_index_ >= kShortTickLevelIndex ? 1 : predict_work_ratio(kLevels[kShortTickLevelIndex]);
 }
 
@@ -148,7 +158,8 @@ void TickSelector::change_level(size_t level_index) {
   has_exceeded_limit_ = false;
 }
 
-void TickSelector::update_tick(Duration interval, double utilization, bool is_loop_bottleneck, double machine_saturation) {
+void TickSelector::update_tick(Duration interval, double utilization, bool is_loop_bottleneck,
+                               double machine_saturation) {
   loop_bottleneck_share_ += ((is_loop_bottleneck ? 1 : 0) - loop_bottleneck_share_) / 8;
   update_averages(interval, utilization);
   overload_detector_.finish_interval(interval, is_loop_bottleneck ? 0 : machine_saturation, rates_.events);

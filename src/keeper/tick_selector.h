@@ -26,10 +26,11 @@ class TickSelector {
   void count_commit(Duration latency);
   // `interval` is the time since the previous call. `utilization` is 1 for a saturated keeper. For
   // the other parameters, see CpuMeter.
-  void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false, double machine_saturation = 0);
+  void update_tick(Duration interval, double utilization, bool is_loop_bottleneck = false,
+                   double machine_saturation = 0);
 
   // Returns the tick of the log entries.
-  Duration get_tick() const { return is_idle_ ? 0ns : get_level().entry_tick; }
+  Duration get_tick() const;
   // Returns the tick to announce to the writers of a story.
   Duration get_writer_tick(bool is_story_split = false) const;
   // Returns the factor that converts the keeper's utilization to that at the nearest of kShortTick and kLongTick, which
@@ -46,7 +47,7 @@ class TickSelector {
                                                     {kShortTick, kMinTick, 0.92},
                                                     {kShortTick, kShortTick, 0.88},
                                                     {kLongTick, kLongTick, 1},
- {kOverloadTick, kOverloadTick, 1}}};
+                                                    {kOverloadTick, kOverloadTick, 1}}};
   static constexpr size_t kShortTickLevelIndex = 2;
   static constexpr size_t kLongTickLevelIndex = 3;
 
@@ -60,6 +61,7 @@ class TickSelector {
   };
 
   const Level& get_level() const { return kLevels.at(level_index_); }
+  bool is_long_tick_unaligned() const;
   double compute_writer_rate() const { return rates_.events / std::max(writer_count_, 1.0); }
   double predict_request_rate(const Level& level) const;
   // Returns the factor by which a change to `level` multiplies the utilization.

@@ -79,11 +79,13 @@ struct ReplicateRequest {
   bool has_normal_peers = false;            // All other members are at ResourceLevel::kNormal.
   Duration silence_timeout{};               // The leader expects to send its next request well within this time.
   bool was_leader_slow = false;             // It has recently given up a leadership for that reason.
-  // The leader's slot interval, if it created the only entry at a slot and no blocked caller waits for it. Otherwise zero.
+  // The leader's slot interval, if it created the only entry at a slot and no blocked caller waits for it. Otherwise
+  // zero.
   Duration slot_interval{};
 
   STORYLOG_FIELDS((1, partition), (2, epoch), (3, member), (4, base_index), (5, commit_index), (6, first_index),
-                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout), (185, was_leader_slow), (186, slot_interval))
+                  (7, entries), (8, version), (9, has_normal_peers), (115, silence_timeout), (185, was_leader_slow),
+                  (186, slot_interval))
 };
 
 struct ProbeReply {

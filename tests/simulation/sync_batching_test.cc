@@ -66,7 +66,8 @@ TEST_F(SyncBatchingTest, OneBatchTakesTheEntriesOfAllPartitionsOfAKeeper) {
   constexpr Duration kDuration = 3s;
   const uint64_t initial_count = count_batches();
   run_writers(kDuration);
-  const double batches_per_tick = 1.0 * (count_batches() - initial_count) / scenario.keeper_count / (kDuration / kLongTick);
+  const double batches_per_tick =
+      1.0 * (count_batches() - initial_count) / scenario.keeper_count / (kDuration / kLongTick);
   EXPECT_GT(batches_per_tick, 0.9);
   EXPECT_LT(batches_per_tick, 2.1);  // A tick has two slots.
 }

@@ -31,7 +31,8 @@ class TickSelectorTest : public testing::Test {
       utilization_ =
           request_rate * 20e-6 + event_rate * 10e-6 + entry_seconds_ * 1s / get_slot_interval(selector_.get_tick());
       const Ticks previous_ticks = get_ticks();
-      selector_.update_tick(100ms, std::min(utilization_, 1.0), is_loop_bottleneck_, machine_share_ * std::min(utilization_, 1.0));
+      selector_.update_tick(100ms, std::min(utilization_, 1.0), is_loop_bottleneck_,
+                            machine_share_ * std::min(utilization_, 1.0));
       if (get_ticks() != previous_ticks) ++change_count_;
     }
     return get_ticks();
@@ -70,9 +71,11 @@ TEST_F(TickSelectorTest, SparseWritersGetTheirLatencyBackAfterABurst) {
 TEST_F(TickSelectorTest, WritersOfASaturatedEventLoopDoNotSendTogether) {
   is_loop_bottleneck_ = true;
   const auto [entry_tick, writer_tick] = apply_load(400, 200);
-  EXPECT_EQ(entry_tick, kLongTick);
+  EXPECT_EQ(entry_tick, kShortTick);
   EXPECT_GT(writer_tick, kShortTick);
   EXPECT_EQ(compute_send_delay(Timestamp(5ms), writer_tick), writer_tick);
+  commit_latency_ = 30ms;
+  EXPECT_EQ(apply_load(400, 200), Ticks(kLongTick, writer_tick));
   selector_ = TickSelector(kLongTick);
   EXPECT_EQ(apply_load(400, 200), kLongTicks);
 }
