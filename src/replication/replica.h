@@ -57,7 +57,9 @@ class Replica final : public ReplicatedLog {
   void request_entry(EntryTiming timing) override { leader_->request_entry(timing); }
   void set_tick(Duration tick) override { leader_->set_tick(tick); }
   void flush_entry() override { leader_->flush_entry(); }
-  size_t get_backlog_bytes() const override { return state_.store.get_backlog_bytes(); }
+  size_t get_backlog_bytes() const override {
+    return state_.store.get_backlog_bytes() + (leader_ ? leader_->get_queued_bytes() : 0);
+  }
 
  private:
   void schedule_update();

@@ -121,13 +121,16 @@ void Leader::request_frequent_closes() {
 
 void Leader::create_entry(Duration slot_interval) {
   EntryContent content = state_machine_->take_entry_content();
-  append_entry({log_end_ + 1, advance_clock(), std::move(content)}, slot_interval);
+  const LogEntry entry{get_next_index(), advance_clock(), std::move(content)};
+  for (const auto& follower : followers_) future_entries_.record_follower_time(follower->get_status().cluster_time);
+  if (!future_entries_.try_add_entry(entry)) append_entry(entry, slot_interval);
   schedule_entry();
 }
 
 std::optional<MonotonicTime> Leader::get_next_entry_time() const {
   const LogIndex uncommitted_count = log_end_ - get_quorum_index();
-  if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries) return std::nullopt;
+  if (!is_serving() || uncommitted_count >= kMaxUncommittedEntries || future_entries_.get_entry_count() > 0)
+    return std::nullopt;
   return std::max(pacer_.get_due_time(uncommitted_count > 0), earliest_entry_time_);
 }
 

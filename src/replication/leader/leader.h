@@ -5,6 +5,7 @@
 
 #include "replication/leader/entry_pacer.h"
 #include "replication/leader/follower_stream.h"
+#include "replication/leader/future_entry_queue.h"
 #include "replication/leader/member_latencies.h"
 
 namespace storylog {
@@ -35,7 +36,9 @@ class Leader {
   // As in ReplicatedLog.
   Timestamp advance_clock();
   Timestamp allocate_timestamp() { return clock_ += 1ns; }
-  LogIndex get_next_index() const { return log_end_ + 1; }
+  LogIndex get_next_index() const { return log_end_ + future_entries_.get_entry_count() + 1; }
+  // Returns the payload bytes of the entries that are not in the store yet.
+  size_t get_queued_bytes() const { return future_entries_.get_size_bytes(); }
   void request_entry(EntryTiming timing);
   void set_tick(Duration tick);
   void flush_entry() { create_entry(/*slot_interval=*/0ns); }
@@ -77,7 +80,7 @@ class Leader {
   void create_entry(Duration slot_interval);
   void append_entry(const LogEntry& entry, Duration slot_interval = 0ns);
   EntryPacer::Instant read_clocks() const;
-  // Returns when the next entry is due, or nullopt while too many are uncommitted.
+  // Returns when the next entry is due, or nullopt while too many are uncommitted or one is queued.
   std::optional<MonotonicTime> get_next_entry_time() const;
   // Returns whether no entry can commit without a member whose disk reserve is low.
   bool needs_low_reserve() const;
@@ -103,6 +106,7 @@ class Leader {
   MonotonicTime earliest_entry_time_;
   MonotonicTime timer_deadline_;
   std::unique_ptr<Timer> entry_timer_;
+  FutureEntryQueue future_entries_{state_, epoch_, [this](const LogEntry& entry) { append_entry(entry); }};
   CallbackScope scope_;
 };
 
