@@ -36,4 +36,6 @@ The delay is what a fetch takes beyond the fastest one from that source. The num
 
 - **Pacing only members** changed nothing. A resumed keeper starts to fetch as soon as it reads the partition's record, before the epoch that adds it. Now only a candidate is exempt.
 - **Reacting to every slow fetch** made the catch-up under jitter take up to 25 s instead of 0.5. The lowest of the last three delays now decides.
+- **Sizing by the single fastest fetch** let one lucky sample keep all later ones small. Under jitter, 40 seeds took 443 to 4,823 ms, and an unrelated change gave the test's seed the worst of them. Sizes now follow the second-fastest
+  fetch: 438 to 819 ms. On the two limited links of the tests, the highest commit latency rose from about 40 ms to up to 60. Basing the pauses on the third-fastest fetch too raised it to 509 ms.
 - **Limiting all keepers' links in a whole simulated cluster** gave no usable figures: a leader of two partitions was overloaded without any catch-up.

@@ -87,3 +87,17 @@ What stands in the way:
 
 **Valkey's followers** fell seconds behind with 6,000 writers. The driver's limit of 1,024 entries per read was the suspect, and is now 65,536. With 8 primaries and 14 driver threads that sent
 on time, the busiest story's follower still received nothing for 6 s, and acknowledgements had a p99 of 188 ms. The cause is unknown, so no ratio is published for that load.
+
+## A new keeper, and a new feed
+
+A leader that paused 7 s into a new cluster's load cost 236-241 ms, because a keeper kept the longest silence timeout for its first 12 s. That period predates the rule for recurring delays, which now protects an unsteady machine
+after two stalls. In the simulator, with pauses of up to 140 ms about once a second from the start, this many of 240 seeds had a needless failover:
+
+| First period | 12 s | **6 s** (chosen) | 3 s | 1 s |
+|---|---|---|---|---|
+| Seeds | 0 | 0 | 9 | 40 |
+
+Extending 6 s to 12 after any stall was built too, and gained nothing. The cost is that a machine whose first long pause falls between 6 and 12 s has a needless failover then, as it would later.
+
+`FailoverLatencyTest.LeaderThatOnlyClientsReach` took up to 151 ms in 40 seeds, against its limit of 150. An idle feed is hedged 120 ms after its last update, less that update's unusual age, and a new feed took 40 ms as the usual age, which
+decays over seconds. Starting from 20 ms gives at most 138 ms, and from 0 at most 135. Lowering the upper limit of the hedge delay from 140 to 130 ms, the first guess, changed nothing.

@@ -82,7 +82,7 @@ A leader that drops a silent follower fences its partition for as long as the ac
 after a random delay, until 6 s of silence. In the simulator, with transactions of 400 ms, no freeze then exceeded 100 ms. But a partition survives the loss of its leader only once the follower is dropped,
 and the manual promises that after 2 s.
 
-So only etcd's load was lowered, by fewer handoffs and hedges. A full remedy would let the leader tell its remaining follower, without etcd, that the other no longer counts. That changes the fence's quorum.
+So only etcd's load was lowered, by fewer handoffs and hedges. A full remedy would let the leader tell its remaining follower, without etcd, that the other no longer counts. That changes the fence's quorum. [Another remedy](follower-removal.md) was built later.
 
 ## Starved clients
 

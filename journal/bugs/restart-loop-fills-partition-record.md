@@ -18,6 +18,7 @@ Dropping untrimmed epochs was rejected: only the record says that an epoch's las
 **Cost.** During the first delay, new entries have two copies. During the second, a failover waits. Both end with a trim.
 
 **Limit.** The record still grows while nothing is trimmed, by calculation about 6 KB a day if one keeper of three restarts in a loop, and 30 KB a day if the partition needs that keeper.
-The balancer writes four copies of a record, for up to 25 partitions in one transaction, which etcd may then refuse until the log is trimmed.
+The balancer writes four copies of a record. It put up to 25 partitions into one transaction, which etcd refused after about a day, and now limits each by its size.
+A single record still becomes too large for that at about 380 KB with etcd's default limit, so after a week or more without any trim. Ending the growth needs a WAL record that says where an epoch ended, which was not attempted.
 
-**Tests.** `RestartLoopTest`, and `KeeperDefaultSnapshotTest.TrimsTheLogAlthoughEachEpochIsShorterThanTheSnapshotInterval`.
+**Tests.** `RestartLoopTest`, `NodeLifecycleTest.DeadKeeperIsReplacedAlthoughThePartitionRecordsAreLarge`, and `KeeperDefaultSnapshotTest.TrimsTheLogAlthoughEachEpochIsShorterThanTheSnapshotInterval`.

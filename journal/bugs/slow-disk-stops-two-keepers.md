@@ -12,7 +12,8 @@ A first attempt counted only the peers' disks. The slow keeper then claimed one 
 
 **Cost.** A slow keeper that claims an epoch with one follower holds the claim until it has finished, instead of for 2 s. In the tester's case, the first append takes about 10 s and the next one 4.5 s.
 
-**Open.** A reviewer found that a keeper that returns meanwhile does not end that attempt. With fsyncs of 4 s, appends stayed stopped for another 22 s, against 1 s in 0.5.0. The fix is kept, because the earlier stop
-lasted for the whole outage. The holder could probe the absent keeper and abandon its attempt; that was not tried. `SlowDiskTest.KnownIssueReturningKeeperEndsAnAttemptOfTheSlowOne` shows it.
+**A regression.** A reviewer found that a keeper that returned meanwhile did not end that attempt. With fsyncs of 4 s, appends stayed stopped for another 22 s, against 1 s in 0.5.0.
+The holder now probes the absent assignees five times a second, and abandons its attempt when one answers whose syncs take less than half as long. It does so once per active epoch, so that a keeper
+in a restart loop cannot prevent every activation. A second return in the same stall therefore waits for the slow attempt. `SlowDiskTest.ReturningKeeperEndsAnAttemptOfTheSlowOne` shows it.
 
 **Tests.** `SlowDiskTest`.
