@@ -38,8 +38,6 @@ class CacheConfirmer {
   // Succeeds once the cache has every creation and deletion that was committed before the call, or is kUnavailable.
   // An answer that rests on the absence of a cached story must wait for it.
   void confirm_stories(const Callback<void>& callback);
-  // See CreationBarrier.
-  void wait_for_creations(Callback<bool> callback) { barrier_.wait_for_creations(std::move(callback)); }
 
   // Never decreases.
   const RunningTime& get_running_time() const { return confirmation_.running_time; }

@@ -7,7 +7,6 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxWaiterCount = 65'536;
-constexpr Duration kCacheTimeout = 1s;
 constexpr Duration kPollInterval = 2ms;
 constexpr Duration kRoundInterval = 5ms;  // From the end of a round to the next read.
 
@@ -28,7 +27,9 @@ void CreationBarrier::start_round() {
   if (round_callbacks_.empty()) return;
   store_.get_key(std::string(kLastCreationKey), scope_.bind([this](const Result<std::optional<KeyValue>>& entry) {
     if (!entry) return finish_round(entry.error());
-    wait_for_revision(entry->value_or(KeyValue()).revision, runtime_.get_monotonic_time() + kCacheTimeout);
+    const Duration timeout =
+        round_callbacks_.size() <= Transaction::kMaxOperationCount ? small_round_timeout_ : kCacheTimeout;
+    wait_for_revision(entry->value_or(KeyValue()).revision, runtime_.get_monotonic_time() + timeout);
   }));
 }
 

@@ -15,9 +15,17 @@ namespace storylog {
 // that has reached the revision of that key therefore has every story, and all of those changes.
 class CreationBarrier {
  public:
-  // The arguments must outlive the barrier.
-  CreationBarrier(Runtime& runtime, MetadataStore& store, const RecordCache<StoryRecord>& cache)
-      : runtime_(runtime), store_(store), cache_(cache), timer_(runtime.create_timer()) {}
+  static constexpr Duration kCacheTimeout = 1s;
+
+  // The arguments must outlive the barrier. `small_round_timeout` replaces kCacheTimeout if the callers are so few that
+  // one request could read all their stories.
+  CreationBarrier(Runtime& runtime, MetadataStore& store, const RecordCache<StoryRecord>& cache,
+                  Duration small_round_timeout = kCacheTimeout)
+      : runtime_(runtime),
+        store_(store),
+        cache_(cache),
+        small_round_timeout_(small_round_timeout),
+        timer_(runtime.create_timer()) {}
 
   // Yields true once the cache has every story that was created before this call, and false if it lags for too long.
   void wait_for_creations(Callback<bool> callback);
@@ -30,6 +38,7 @@ class CreationBarrier {
   Runtime& runtime_;
   MetadataStore& store_;
   const RecordCache<StoryRecord>& cache_;
+  const Duration small_round_timeout_;
   std::vector<Callback<bool>> round_callbacks_;
   std::vector<Callback<bool>> next_callbacks_;  // Their calls began after the read of the current round.
   std::unique_ptr<Timer> timer_;

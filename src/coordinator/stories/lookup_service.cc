@@ -21,6 +21,8 @@ namespace {
 
 constexpr size_t kMaxCreationWaiterCount = 32'768;
 constexpr size_t kMaxPathReadCount = 256;
+// A busy etcd member can delay a watch by seconds. The lookup of a new story then reads its record instead.
+constexpr Duration kLaggingCacheTimeout = 50ms;
 
 StoryStatus make_story_status(StoryId story, const std::optional<StoryRecord>& record,
                               const RunningTime& running_time) {
@@ -69,7 +71,11 @@ void LookupService::register_confirmed_handler(
   });
 }
 
-LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver) : context_(context), driver_(driver) {
+LookupService::LookupService(CoordinatorContext& context, StoryDriver& driver)
+    : context_(context),
+      driver_(driver),
+      creation_barrier_(context.node.runtime, context.node.metadata, context.stories.get_records(),
+                        kLaggingCacheTimeout) {
   RpcServer& server = context.node.server;
   context.confirmer.start_confirmations();
   register_confirmed_handler(&LookupService::resolve_story);
@@ -121,7 +127,7 @@ void LookupService::report_missing_story(const ResolveStoryRequest& request,
 
 void LookupService::resolve_uncached_story(const ResolveStoryRequest& request,
                                            const Responder<ResolveStoryReply>& responder) {
-  context_.confirmer.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
+  creation_barrier_.wait_for_creations([=, this](const Result<bool>& is_cache_current) {
     if (!is_cache_current) return responder.send_error(is_cache_current.error());
     if (context_.stories.find_story(request.path) != nullptr) return resolve_story(request, responder);
     if (*is_cache_current && !context_.stories.may_be_retired(request.path))

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "coordinator/stories/creation_barrier.h"
 #include "coordinator/stories/story_driver.h"
 #include "runtime/request_coalescer.h"
 #include "schema/id_messages.h"
@@ -46,6 +47,7 @@ class LookupService {
   CoordinatorContext& context_;
   size_t relayed_count_ = 0;
   StoryDriver& driver_;
+  CreationBarrier creation_barrier_;
   RequestCoalescer<std::string, ResolveStoryReply> creations_;  // By path.
   size_t pending_path_read_count_ = 0;
 };

@@ -57,6 +57,14 @@ TEST_F(StaleReadTest, NewStoryIsNeverReportedAsMissing) {
   expect_operation_ids("lab/new-0", {"first"});
 }
 
+TEST_F(StaleReadTest, LookupOfANewStoryDoesNotWaitLongForTheCache) {
+  simulator_.get_network().heal_all();
+  ASSERT_THAT(call_coordinator(CreateStoryRequest{"old/new"}), Succeeds());
+  const Timestamp start = simulator_.get_time();
+  EXPECT_THAT(call_stale_coordinator(ResolveStoryRequest{"old/new"}), Succeeds());
+  EXPECT_LT((simulator_.get_time() - start) / 1ms, 100);
+}
+
 TEST_F(StaleReadTest, NewChronicleIsNeverReportedAsMissing) {
   ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory}), Succeeds());
   expect_no_absence(DescribeChronicleRequest{"lab"});
