@@ -91,7 +91,7 @@ An attempt to show the second wave on one machine, by stopping etcd for 300 ms a
 ## What stands in the way
 
 - **Adding a follower still starts an epoch,** and fences the partition for one transaction. In place, a member would need a start index of its own, in the catch-up, the fence reply, the health checks and the drain, and a gate. That was not attempted.
-  It happens when a keeper returns, and the preferred leader's return needs an epoch anyway.
+  It happens when a keeper returns, and the preferred leader's return needs an epoch anyway. `SlowMetadataTest.KnownIssueTheReturnOfAFollowerFreezesNothing` shows it.
 - **Two members hide no slow machine.** After a zone's loss, each commit needs both, and a standby in the follower's zone can only replace it.
 - **The survivors lack capacity.** Half of them lead twice the load until the balancer moves shards. Their machines used 1.2-1.4 cores, which is their limit.
 - A failover still needs etcd's election and two transactions.

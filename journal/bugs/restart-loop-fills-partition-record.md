@@ -19,6 +19,6 @@ Dropping untrimmed epochs was rejected: only the record says that an epoch's las
 
 **Limit.** The record still grows while nothing is trimmed, by calculation about 6 KB a day if one keeper of three restarts in a loop, and 30 KB a day if the partition needs that keeper.
 The balancer writes four copies of a record. It put up to 25 partitions into one transaction, which etcd refused after about a day, and now limits each by its size.
-A single record still becomes too large for that at about 380 KB with etcd's default limit, so after a week or more without any trim. Ending the growth needs a WAL record that says where an epoch ended, which was not attempted.
+A single record still becomes too large for that at about 380 KB with etcd's default limit, so after a week or more without any trim. Ending the growth needs a WAL record that says where an epoch ended, which was not attempted. `RestartLoopTest.KnownIssueTheRecordStopsGrowing` is expected to fail.
 
 **Tests.** `RestartLoopTest`, `NodeLifecycleTest.DeadKeeperIsReplacedAlthoughThePartitionRecordsAreLarge`, and `KeeperDefaultSnapshotTest.TrimsTheLogAlthoughEachEpochIsShorterThanTheSnapshotInterval`.

@@ -1,4 +1,6 @@
 // A keeper that restarts in a loop while nothing is trimmed.
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -77,6 +79,15 @@ TEST_F(RestartLoopTest, VeryLongHistoryDelaysEveryEpoch) {
   restart_in_loop(2, 10);
   EXPECT_EQ(get_record().epochs.size(), epoch_count);
   EXPECT_LT(measure_freeze(20s), 15s);
+}
+
+// See journal/bugs/restart-loop-fills-partition-record.md.
+TEST_F(RestartLoopTest, KnownIssueTheRecordStopsGrowing) {
+  extend_history(8200);
+  for (const size_t index : {1, 3}) get_machine(index).kill_processes();
+  const size_t epoch_count = get_record().epochs.size();
+  restart_in_loop(2, 60);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(get_record().epochs.size(), epoch_count), "epoch_count");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Failovers while every transaction of the metadata store is slow, but succeeds.
+#include <gtest/gtest-spi.h>
+
 #include "unit/replication/partition_fixture.h"
 
 namespace storylog {
@@ -90,6 +92,17 @@ TEST_F(SlowMetadataTest, TheRemovalOfASilentFollowerFreezesNothing) {
   const Duration freeze = measure_freeze(5s);
   ASSERT_EQ(get_record().epochs.back().members.size(), 2U);
   EXPECT_LT(freeze / 1ms, 100);
+}
+
+// See journal/follower-removal.md.
+TEST_F(SlowMetadataTest, KnownIssueTheReturnOfAFollowerFreezesNothing) {
+  get_machine(2).cut_power();
+  simulator_.run_for(3s);
+  set_transaction_delay(400ms);
+  start_keeper(2);
+  const Duration freeze = measure_freeze(3s);
+  ASSERT_TRUE(has_assignee_members(get_record()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(freeze / 1ms, 100), "freeze");
 }
 
 }  // namespace
