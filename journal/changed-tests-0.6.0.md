@@ -58,7 +58,7 @@ Three tests are as strict as in 0.5.0 again.
 
 | Test | Now |
 |---|---|
-| `LeaseChecker`, checkpoints | A restart of a lease is exempt only if half of that lease has elapsed, and a renewal of its generation was running. A renewal without a reply explains one later restart for each leader that it asked |
+| `LeaseChecker`, checkpoints | A restart of a lease is exempt only if half of that lease has elapsed, and a renewal of its generation was running. Since an attempt can arrive late, a renewal also explains one later restart for each leader that it asked |
 | `CachedLossTest.MergerThatMissedAnAcceptedLossContinuesNoScan` | Restored. The merger is cut off between the catalog's update and its notice, and must not serve its read-ahead |
 | `LeaseRenewerTest.DoesNotCountAnOutageTowardsALaterRefusal` | The keepers refuse renewals for 4 s after the outage, then accept them for 20 s, and then refuse for good. It requires that exact error |
 

@@ -229,7 +229,7 @@ class LeaseRestartChecker {
 
   // Requires all claim events, in order.
   bool is_explained_restart(const StoredEvent& event) {
-    constexpr Duration kMaxClockError = 500ms;
+    const Duration max_clock_error = 500ms + history_.total_clock_lag;
     const EventContent& content = event.content;
     if (!content.started_lease) return false;
     const Timestamp previous_start = std::exchange(start_times_[content.claim_id], event.timestamp);
@@ -239,12 +239,11 @@ class LeaseRestartChecker {
     const LeaseCall* late_call = nullptr;
     for (const LeaseCall& call : history_.leases) {
       if (call.action != ClaimAction::kRenew || !is_claim_event(event, call) ||
-          call.generation != content.claim_generation || event.timestamp < call.call_time - kMaxClockError)
+          call.generation != content.claim_generation || event.timestamp < call.call_time - max_clock_error)
         continue;
-      if (event.timestamp <= call.call_time + call.timeout + kMaxClockError) return true;
-      // Only an attempt without a reply can arrive late.
-      const bool may_arrive_late = !call.status || call.leader_count > 1;
-      if (may_arrive_late && late_counts_[&call] < call.leader_count) late_call = &call;
+      if (event.timestamp <= call.call_time + call.timeout + max_clock_error) return true;
+      // A call that has succeeded may have had an earlier attempt too.
+      if (late_counts_[&call] < call.leader_count) late_call = &call;
     }
     if (late_call != nullptr) ++late_counts_[late_call];
     return late_call != nullptr;
