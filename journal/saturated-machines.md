@@ -63,7 +63,21 @@ These are the keepers with over 4,000 events/s that each rule selects, by the av
 | A zone's loss, in both runs | 46, 47 | 43, 43 | 37, 36 | 35, 32 |
 
 Clients of 0.5.0 follow the 40 ms tick, and blocking calls bypass it. **The cost** is about 15 ms on an overloaded keeper, and more for a split story, until 2 s after the overload.
-The level's gain was not measured again by itself. `keeper.min_tick=40ms` forces it.
+`keeper.min_tick=40ms` forces the level.
+
+Measured with clients of 0.5.0 and three keepers, on a machine with a load average of 40 to 80, in three alternating runs. Only the counts are reliable.
+
+| 18,000 events/s from 90 writers; per keeper and second | 0.5.0 at 20 ms | New at 20 ms | New at 40 ms |
+|---|---|---|---|
+| TCP segments of writers, readers and keepers, both ways | 5,010; 5,440; 5,480 | 4,180; 5,510; 5,450 | 3,550; 3,530; 3,630 |
+| System calls | 8,220; 9,180; 9,260 | 6,430; 8,630; 8,240 | 5,480; 5,470; 5,440 |
+| `fdatasync` | 282; 272; 336 | 237; 256; 252 | 156; 153; 152 |
+| `setsockopt` | 620; 583; 665 | 72; 81; 82 | 64; 69; 66 |
+| Cores | 0.32; 0.30; 0.31 | 0.29; 0.28; 0.29 | 0.22; 0.19; 0.22 |
+| Median time-to-final, ms | 30; 23; 29 | 47; 24; 26 | 42; 44; 44 |
+
+With all servers on two cores and a rise to 60,000 events/s, the keepers chose the level by themselves, and left it when the load ended.
+The p99 was 199, 227 and 221 ms against 0.5.0's 381, 311 and 999, and the median 59, 59 and 56 against 58, 47 and 85. That includes the other changes of 0.6.0. At 36,000 events/s they kept level 4.
 
 **Not built: that level, or one slot, at the normal peak.** It would reach the goal of 0.8 cores, but the median already misses its goal, which ranks higher.
 
