@@ -32,10 +32,9 @@ struct AppendOptions {
 
 class AppendHandler final : public RequestHandler {
  public:
-  AppendHandler(Call& call, std::shared_ptr<StoryWriter> writer, const AppendOptions& options)
+  AppendHandler(Call& call, const AppendOptions& options)
       : call_(call),
         runtime_(call.get_session().get_runtime()),
-        writer_(std::move(writer)),
         timeout_(options.timeout),
         raw_paths_(options.raw_paths),
         body_(call.request, options.is_gzip, raw_paths_.has_value()) {
@@ -75,6 +74,7 @@ class AppendHandler final : public RequestHandler {
     const std::string_view text = remove_byte_order_mark(body_.get_ready_text());
     const Result<NewEvent> event = decoder_->decode_event(text);
     if (!event && !is_json_object(text)) return false;
+    if (event) writer_ = call_.client->get_writers().acquire_writer(call_.source, *event);
     submit_event(std::nullopt, event);
     return true;
   }
@@ -91,8 +91,11 @@ class AppendHandler final : public RequestHandler {
       return;
     }
     has_appended_ = true;
-    pending_bytes_ += event->payload.size();
-    const auto on_result = [this, &entry, size_bytes = event->payload.size()](AppendResult result) {
+    if (!writer_) writer_ = call_.client->get_writers().acquire_exclusive_writer(call_.source);
+    const size_t size_bytes =
+        event->payload.size() + event->kind.size() + event->run_id.size() + event->operation_id.value_or("").size();
+    pending_bytes_ += size_bytes;
+    const auto on_result = [this, &entry, size_bytes](AppendResult result) {
       entry.result = std::move(result);
       pending_bytes_ -= size_bytes;
       schedule_step();
@@ -177,7 +180,7 @@ class AppendHandler final : public RequestHandler {
 
   Call& call_;
   Runtime& runtime_;
-  std::shared_ptr<StoryWriter> writer_;
+  std::shared_ptr<StoryWriter> writer_;  // Null until the first valid event.
   Duration timeout_;
   std::optional<RawFieldPaths> raw_paths_;
   UploadBudget::Reservation& reservation_ = call_.connection.get_reservation();
@@ -226,10 +229,8 @@ Result<AppendOptions> read_append_options(Call& call) {
 RouteResult append_events(Call& call) {
   const Result<AppendOptions> options = read_append_options(call);
   if (!options) return options.error();
-  const Result<std::shared_ptr<StoryWriter>> writer = call.client->get_writer(call.source);
-  if (!writer) return writer.error();
   return require_write_right(call, options->timeout,
-                             [=, &call] { return std::make_unique<AppendHandler>(call, *writer, *options); });
+                             [=, &call] { return std::make_unique<AppendHandler>(call, *options); });
 }
 
 }  // namespace

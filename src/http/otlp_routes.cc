@@ -118,9 +118,8 @@ class ExportHandler final : public RequestHandler {
   Result<StoryWriter*> get_writer(std::string_view story_path) {
     if (const auto cached = writers_.find(story_path); cached != writers_.end()) return cached->second.get();
     if (const Result<void> valid = validate_story_path(story_path); !valid) return valid.error();
-    Result<std::shared_ptr<StoryWriter>> writer = call_.client->get_writer(std::string(story_path));
-    if (!writer) return writer.error();
-    return writers_.emplace(story_path, std::move(*writer)).first->second.get();
+    std::shared_ptr<StoryWriter> writer = call_.client->get_writers().acquire_exclusive_writer(std::string(story_path));
+    return writers_.emplace(story_path, std::move(writer)).first->second.get();
   }
 
   // Returns the record's share of a step.
@@ -181,6 +180,9 @@ RouteResult export_logs(const std::shared_ptr<WorkerPool>& worker, Call& call) {
   }
   options.encoding = *encoding;
   options.is_gzip = *is_gzip;
+  // The records name their chronicles only later, and no right for that of `story` has been verified.
+  call.connection.get_reservation().set_tenant(
+      fmt::format("{}/{}", call.client->get_id(), get_chronicle_name(options.default_story_path)));
   return require_write_right(call, options.timeout, [&call, &worker = *worker, options] {
     return std::make_unique<ExportHandler>(call, worker, options);
   });

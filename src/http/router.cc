@@ -111,6 +111,7 @@ RouteResult Router::start_call(const Entry& entry, RequestTarget target, const R
     if (!client) return client.error();
     active->call.client = std::move(*client);
   }
+  connection.get_reservation().set_tenant(std::string(get_chronicle_name(active->call.source)));
   RouteResult handler = entry.route.handle_call(active->call);
   if (!handler) return handler;
   active->handler = std::move(*handler);

@@ -10,8 +10,7 @@ namespace storylog::http {
 namespace {
 
 constexpr size_t kCachedSessionCount = 256;
-constexpr size_t kCachedWriterCount = 1024;
-constexpr size_t kMaxWriterPendingBytes = 128 * kMiB;
+constexpr size_t kCachedWriteRightCount = 1024;
 constexpr Duration kWriteRightLifetime = 1s;
 constexpr auto kIsInUse = [](const auto& object) { return object.use_count() > 1; };
 
@@ -58,20 +57,8 @@ TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decora
     : token_(std::move(token)),
       token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
       session_(token_runtime_ ? *token_runtime_ : runtime, {node_address}),
-      writers_(kCachedWriterCount, kIsInUse),
-      write_right_times_(kCachedWriterCount) {
+      write_right_times_(kCachedWriteRightCount) {
   session_.get_read_state().budget = &get_process_read_budget();
-}
-
-Result<std::shared_ptr<StoryWriter>> TokenSession::get_writer(const std::string& story_path) {
-  if (const auto* cached = writers_.find(story_path)) {
-    const size_t pending_bytes = (*cached)->get_pending_bytes();
-    if (pending_bytes <= kMaxWriterPendingBytes) return *cached;
-    return make_error(ErrorCode::kOverloaded, "{} bytes wait to be appended to {:?}", pending_bytes, story_path);
-  }
-  auto writer = std::make_shared<StoryWriter>(session_, story_path, StoryWriterOptions{});
-  writers_.insert(story_path, writer);
-  return writer;
 }
 
 bool TokenSession::has_verified_write_right(std::string_view chronicle) {

@@ -3,9 +3,9 @@
 #include <memory>
 #include <string>
 
-#include "client/write/story_writer.h"
 #include "core/lru_cache.h"
 #include "http/protocol/request.h"
+#include "http/writer_pool.h"
 #include "runtime/linux/linux_runtime.h"
 
 namespace storylog::http {
@@ -20,9 +20,9 @@ class TokenSession {
 
   const std::string& get_token() const { return token_; }
   Session& get_session() { return session_; }
-  // Concurrent requests share a story's writer, and therefore its batches. The result must not outlive this object.
-  // Returns kOverloaded while the writer has too many pending bytes.
-  Result<std::shared_ptr<StoryWriter>> get_writer(const std::string& story_path);
+  WriterPool& get_writers() { return writers_; }
+  // Differs from that of an earlier session with the same token.
+  uint64_t get_id() const { return id_; }
 
   // Returns true without TLS, or if record_write_right was called within the last second. Keepers check each append
   // too.
@@ -33,7 +33,8 @@ class TokenSession {
   std::string token_;
   std::unique_ptr<Runtime> token_runtime_;  // Null without TLS.
   Session session_;
-  LruCache<std::string, std::shared_ptr<StoryWriter>> writers_;
+  const uint64_t id_ = session_.get_runtime().generate_random();
+  WriterPool writers_{session_};
   LruCache<std::string, MonotonicTime> write_right_times_;  // By chronicle.
 };
 

@@ -5,7 +5,16 @@
 
 namespace storylog::http {
 
+void UploadBudget::Reservation::set_tenant(std::string tenant) {
+  set_size(0);
+  tenant_ = std::move(tenant);
+}
+
 void UploadBudget::Reservation::set_size(size_t size_bytes) {
+  const auto count_large_bytes = [](size_t bytes) { return bytes > kSmallReservationBytes ? bytes : 0; };
+  if (const size_t change_bytes = count_large_bytes(size_bytes) - count_large_bytes(size_bytes_); change_bytes != 0) {
+    if ((budget_.tenant_bytes_[tenant_] += change_bytes) == 0) budget_.tenant_bytes_.erase(tenant_);
+  }
   if (budget_.exempt_reservation_ == this)
     budget_.turn_progress_bytes_ += std::max(size_bytes, size_bytes_) - std::min(size_bytes, size_bytes_);
   budget_.used_bytes_ += size_bytes - std::exchange(size_bytes_, size_bytes);
@@ -17,6 +26,7 @@ void UploadBudget::Reservation::set_size(size_t size_bytes) {
 
 bool UploadBudget::Reservation::request_growth() {
   if (!is_budget_exhausted() || size_bytes_ <= kSmallReservationBytes) return true;
+  if (budget_.tenant_bytes_.at(tenant_) <= kReserveBytes / budget_.tenant_bytes_.size()) return true;
   if (budget_.exempt_reservation_ == nullptr) budget_.exempt_reservation_ = this;
   return budget_.exempt_reservation_ == this;
 }
