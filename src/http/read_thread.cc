@@ -57,7 +57,8 @@ uint64_t ReadThread::start_summary(std::string token, std::string source, Summar
     const Result<std::shared_ptr<TokenSession>> client = sessions_.get_session(token);
     if (!client) return post_summary(client.error());
     summaries_[read_id] = {
-        *client, std::make_unique<SummaryReader>((*client)->get_session(), std::vector{source}, options, post_summary)};
+        *client, std::make_unique<SummaryReader>((*client)->get_session(), std::vector{source}, options, post_summary,
+                                                 SharedSummaryCache{&summary_cache_, (*client)->get_id()})};
   });
   return last_read_id_;
 }

@@ -88,8 +88,9 @@ class ReadThread {
   std::unique_ptr<Timer> delivery_timer_ = service_runtime_.create_timer();
   uint64_t last_read_id_ = 0;
 
-  // These five belong to the read thread.
+  // These six belong to the read thread.
   LinuxRuntime runtime_;
+  SummaryCache summary_cache_{128 * kMiB};
   SessionPool sessions_;
   std::map<uint64_t, Read> reads_;
   std::map<uint64_t, SummaryRead> summaries_;

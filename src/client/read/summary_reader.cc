@@ -65,16 +65,25 @@ struct CacheKey {
   bool groups_by_story = false;
   EventFilter filter;
   std::optional<Timestamp> start;
+  uint64_t session_id = 0;
 
-  STORYLOG_FIELDS((1, paths), (2, query), (3, groups_by_story), (4, filter), (5, start))
+  STORYLOG_FIELDS((1, paths), (2, query), (3, groups_by_story), (4, filter), (5, start), (6, session_id))
 };
 
 std::string make_cache_key(const std::vector<std::string>& sources, const SummaryOptions& options,
-                           const SummaryQuery& query) {
+                           const SummaryQuery& query, uint64_t session_id) {
   const Timestamp* start = options.start ? std::get_if<Timestamp>(&*options.start) : nullptr;
   if (options.tier || (options.start && start == nullptr)) return {};
   return serialize(CacheKey{sources, query, std::ranges::count(options.group_by, "story") > 0, options.filter,
-                            start != nullptr ? std::optional(*start) : std::nullopt});
+                            start != nullptr ? std::optional(*start) : std::nullopt, session_id});
+}
+
+// The names in a row take at most its group's part of the table.
+size_t estimate_row_bytes(const SummaryTable& table, const SummaryOptions& options) {
+  const size_t group_count = table.get_group_count();
+  const size_t name_bytes = table.estimate_memory_bytes() / std::max<size_t>(group_count, 1);
+  return std::min<uint64_t>(group_count, options.limit.value_or(group_count)) *
+         (sizeof(SummaryRow) + name_bytes + options.fields.size() * sizeof(FieldSummary));
 }
 
 bool has_omissions(const Verdict& verdict) { return !verdict.skipped_stories.empty() || !verdict.lost_ranges.empty(); }
@@ -97,12 +106,14 @@ Verdict join_verdicts(Verdict whole, const Verdict& prefix) {
 }  // namespace
 
 SummaryReader::SummaryReader(Session& session, std::vector<std::string> sources, SummaryOptions options,
-                             Callback<Summary> callback)
+                             Callback<Summary> callback, SharedSummaryCache shared_cache)
     : session_(session),
       sources_(std::move(sources)),
       options_(std::move(options)),
       callback_(std::move(callback)),
       restore_count_(session.get_restore_count()),
+      cache_(shared_cache.entries != nullptr ? *shared_cache.entries : session.get_read_state().summaries),
+      session_id_(shared_cache.session_id),
       can_restart_after_expiry_(!options_.start || options_.skip_expired) {
   session_.get_runtime().post_task(scope_.bind([this] { start_summary(); }));
 }
@@ -114,8 +125,8 @@ void SummaryReader::start_summary() {
   if (!table) return finish_summary(table.error());
   if (auto valid = validate_end_bound("silent_since", options_.silent_since.value_or(Now())); !valid)
     return finish_summary(valid.error());
-  cache_key_ = make_cache_key(sources_, options_, table->get_query());
-  const auto* cached = session_.get_read_state().summaries.find(cache_key_);
+  cache_key_ = make_cache_key(sources_, options_, table->get_query(), session_id_);
+  const auto* cached = cache_.find(cache_key_);
   const Timestamp* end = std::get_if<Timestamp>(&options_.end);
   if (cached == nullptr || (end != nullptr && *end < (*cached)->end)) return start_pass(options_.end);
   cached_ = *cached;
@@ -168,14 +179,14 @@ void SummaryReader::confirm_cached_range() {
   confirmation_reader_->read_batch([this](const Result<EventBatch>& batch) {
     if (!batch) {
       // Unlike a confirmation, a whole pass works while no merger can refresh its catalog record.
-      session_.get_read_state().summaries.erase(cache_key_);
+      cache_.erase(cache_key_);
       return start_pass(options_.end);
     }
     const std::optional<Verdict>& verdict = batch->verdict;
     if (!verdict) return confirm_cached_range();
     if (!verdict->complete || has_omissions(*verdict) || verdict->start != cached_->start) {
       STORYLOG_COVER("read.cached_summary_outdated");
-      session_.get_read_state().summaries.erase(cache_key_);
+      cache_.erase(cache_key_);
       return start_pass(options_.end);
     }
     confirmation_reader_.reset();
@@ -194,7 +205,11 @@ void SummaryReader::add_batch(Result<EventBatch> batch) {
   if (!batch) return handle_error(batch.error());
   if (!batch->verdict) read_events();
   if (batch->events.empty()) return finish_batch(batch->verdict, {});
-  if (!draft_) draft_ = std::make_shared<SummaryDraft>(*cached_->draft);
+  if (!draft_) {
+    if (auto charged = charge_budget(cached_->draft->get_table().estimate_memory_bytes()); !charged)
+      return finish_summary(charged.error());
+    draft_ = std::make_shared<SummaryDraft>(*cached_->draft);
+  }
   size_t cost = 0;
   for (const Event& event : batch->events) cost += kEventCost + event.payload.size();
   if (cost <= kMaxEventLoopCost) return finish_batch(batch->verdict, draft_->add_events(batch->events));
@@ -206,7 +221,7 @@ void SummaryReader::add_batch(Result<EventBatch> batch) {
 
 void SummaryReader::finish_batch(std::optional<Verdict> verdict, const Result<void>& added) {
   is_job_running_ = false;
-  if (const Result<void> valid = added ? charge_budget() : added; !valid) return finish_summary(valid.error());
+  if (const Result<void> valid = added ? charge_draft() : added; !valid) return finish_summary(valid.error());
   if (next_batch_) return add_batch(std::exchange(next_batch_, std::nullopt).value());
   if (!verdict) return;
   if (!cached_) return finish_pass(std::move(*verdict));
@@ -214,7 +229,7 @@ void SummaryReader::finish_batch(std::optional<Verdict> verdict, const Result<vo
   finish_cached_pass();
 }
 
-Result<void> SummaryReader::charge_budget() {
+Result<void> SummaryReader::charge_draft() {
   if (!draft_) return {};
   const SummaryTable& table = draft_->get_table();
   const size_t size_bytes = table.estimate_memory_bytes();
@@ -225,10 +240,16 @@ Result<void> SummaryReader::charge_budget() {
         "fields",
         kMaxGroupCount, kMaxTableBytes / kMiB);
   }
+  return charge_budget(size_bytes);
+}
+
+Result<void> SummaryReader::charge_budget(size_t size_bytes) {
   if (size_bytes <= charged_bytes_) return {};
   const size_t added_bytes = size_bytes - std::exchange(charged_bytes_, size_bytes);
   const size_t total_bytes = session_.get_read_state().budget->selected_bytes += added_bytes;
   if (total_bytes <= ReadBudget::kCapacityBytes || size_bytes <= ReadAllowance::kBaseBytes) return {};
+  // The table and the rows of one valid summary can exceed the capacity.
+  if (total_bytes - size_bytes <= ReadBudget::kCapacityBytes - kMaxTableBytes) return {};
   return make_error(ErrorCode::kOverloaded, "the concurrent summaries and selective replays hold more than {} MiB",
                     ReadBudget::kCapacityBytes / kMiB);
 }
@@ -269,13 +290,14 @@ void SummaryReader::finish_pass(Verdict verdict) {
 
 void SummaryReader::build_rows(const Verdict& verdict) {
   const std::shared_ptr<const SummaryDraft> draft = draft_ ? draft_ : cached_->draft;
-  auto& cache = session_.get_read_state().summaries;
   if (!cache_key_.empty() && draft->is_cacheable && !has_omissions(verdict) &&
       verdict.start < verdict.complete_through && restore_count_ == session_.get_restore_count()) {
     const CachedSummary entry{draft, verdict.start, verdict.complete_through, restore_count_};
-    cache.insert(cache_key_, std::make_shared<const CachedSummary>(entry),
-                 cache_key_.size() + draft->get_table().estimate_memory_bytes());
+    cache_.insert(cache_key_, std::make_shared<const CachedSummary>(entry),
+                  cache_key_.size() + draft->get_table().estimate_memory_bytes());
   }
+  if (auto charged = charge_budget(charged_bytes_ + estimate_row_bytes(draft->get_table(), options_)); !charged)
+    return finish_summary(charged.error());
   std::optional<Timestamp> silent_since;
   if (options_.silent_since) {
     const Now* end = std::get_if<Now>(&options_.end);
@@ -294,6 +316,7 @@ void SummaryReader::build_rows(const Verdict& verdict) {
 
 void SummaryReader::finish_summary(Result<Summary> summary) {
   cancel_pass();
+  cached_.reset();
   std::exchange(callback_, nullptr)(std::move(summary));
 }
 

@@ -6,12 +6,21 @@
 #include <vector>
 
 #include "client/read/range_reader.h"
+#include "core/lru_cache.h"
 #include "storylog/summary.h"
 
 namespace storylog {
 
 struct SummaryDraft;
 struct CachedSummary;
+
+using SummaryCache = LruCache<std::string, std::shared_ptr<const CachedSummary>>;
+
+// A cache that replaces those of several sessions on one thread. No session finds another's entries.
+struct SharedSummaryCache {
+  SummaryCache* entries = nullptr;
+  uint64_t session_id = 0;
+};
 
 // Computes one summary from a replay, in which mergers replace events by partial summaries. The replay alone decides
 // the verdict and the errors. Destruction is allowed inside the callback.
@@ -20,7 +29,8 @@ struct CachedSummary;
 // replay without events confirms that nothing of the cached range has since expired, been deleted or been lost.
 class SummaryReader {
  public:
-  SummaryReader(Session& session, std::vector<std::string> sources, SummaryOptions options, Callback<Summary> callback);
+  SummaryReader(Session& session, std::vector<std::string> sources, SummaryOptions options, Callback<Summary> callback,
+                SharedSummaryCache shared_cache = {});
   SummaryReader(const SummaryReader&) = delete;
   SummaryReader& operator=(const SummaryReader&) = delete;
   ~SummaryReader();
@@ -37,7 +47,9 @@ class SummaryReader {
   // Requires that no job is running.
   void add_batch(Result<EventBatch> batch);
   void finish_batch(std::optional<Verdict> verdict, const Result<void>& added);
-  Result<void> charge_budget();
+  Result<void> charge_draft();
+  // Raises the charge to `size_bytes`. It lasts until the destruction.
+  Result<void> charge_budget(size_t size_bytes);
   void handle_error(const Error& error);
   void finish_cached_pass();
   void finish_pass(Verdict verdict);
@@ -49,6 +61,8 @@ class SummaryReader {
   SummaryOptions options_;
   Callback<Summary> callback_;
   const uint64_t restore_count_;
+  SummaryCache& cache_;
+  const uint64_t session_id_;
   std::string cache_key_;                        // Empty if the summary is not cached.
   std::shared_ptr<const CachedSummary> cached_;  // Set while the pass continues it.
   std::shared_ptr<SummaryDraft> draft_;          // Null while the pass has added nothing to `cached_`.
