@@ -44,6 +44,15 @@ const char* get_tolerated_failure(const ClusterView& view, const ZoneAssessment&
   return std::ranges::any_of(view.list_node_records(), &NodeRecord::is_single_machine) ? "process" : "machine";
 }
 
+// After the loss of the largest zone, a minority of the keepers leads all partitions.
+bool reaches_most_leaders(const ClusterView& view) {
+  const auto has_leader = [&](const auto& entry) {
+    const PartitionLoad* load = view.find_leader_load(entry.second);
+    return load != nullptr && load->is_leader;
+  };
+  return 2 * std::ranges::count_if(view.partitions, has_leader) > std::ssize(view.partitions);
+}
+
 // If the keepers themselves are down, no coordinator serves clients better, and a starting cluster needs this one.
 Result<void> check_connectivity(const CoordinatorContext& context) {
   constexpr Duration kMinAbsence = 6s;
@@ -58,7 +67,8 @@ Result<void> check_connectivity(const CoordinatorContext& context) {
   const bool are_keepers_down =
       context.confirmer.is_confirmed() &&
       context.node.clock.get_time() - context.confirmer.get_running_time().end > kMaxRunningTimeAge;
-  if (2 * absent_count <= keeper_count || are_keepers_down) return {};
+  if (2 * absent_count <= keeper_count || are_keepers_down || reaches_most_leaders(context.cluster.get_view()))
+    return {};
   return make_error(ErrorCode::kUnavailable, "{} is cut off: it does not reach {} of the {} keepers",
                     context.node.self.name, absent_count, keeper_count);
 }
