@@ -1,1 +1,1 @@
-storylog_add_library(access storylog_role storylog_rpc storylog_tls)
+storylog_add_library(access storylog_client storylog_role storylog_rpc storylog_tls)

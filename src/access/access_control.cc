@@ -73,7 +73,7 @@ class ConnectionGuard {
 }  // namespace
 
 AccessControl::AccessControl(Runtime& runtime, RpcServer& server, MetadataStore& metadata)
-    : verifier_(runtime, metadata), policy_(server, metadata) {
+    : verifier_(runtime, metadata), path_lookup_(runtime, metadata), policy_(server, metadata, path_lookup_) {
   server.register_handler<AnnounceRevocationRequest>(
       [this](const AnnounceRevocationRequest& request) { verifier_.mark_revoked(request.ids); });
   server.register_handler<ListTokenUsesRequest>(

@@ -13,9 +13,11 @@ class AccessControl {
 
   // See TokenVerifier::set_clock.
   void set_clock(ClusterClock& clock) { verifier_.set_clock(clock); }
+  void connect_coordinators(const NodeContext& node) { path_lookup_.connect_coordinators(node); }
 
  private:
   TokenVerifier verifier_;
+  StoryPathLookup path_lookup_;
   AccessPolicy policy_;
 };
 

@@ -1,8 +1,6 @@
 #include "access/access_policy.h"
 
 #include "core/names.h"
-#include "metadata/keys.h"
-#include "metadata/records.h"
 #include "metadata/retired_stories.h"
 #include "rpc/relay_messages.h"
 #include "schema/clock_messages.h"
@@ -76,7 +74,8 @@ void AccessPolicy::require_story_read_right(Function get_story) {
   };
 }
 
-AccessPolicy::AccessPolicy(RpcServer& server, MetadataStore& metadata) : server_(server), metadata_(metadata) {
+AccessPolicy::AccessPolicy(RpcServer& server, MetadataStore& metadata, StoryPathLookup& path_lookup)
+    : server_(server), metadata_(metadata), path_lookup_(path_lookup) {
   add_common_rules();
   add_coordinator_rules();
   add_keeper_rules();
@@ -177,16 +176,15 @@ void AccessPolicy::authorize_story_read(StoryId story, IncomingRequest&& request
         make_error(ErrorCode::kOverloaded, "{} requests wait for authorization", path_lookup_count_));
   }
   ++path_lookup_count_;
-  auto on_read = [this, story,
-                  request = std::move(request)](const Result<StoredRecord<StoryPathRecord>>& stored) mutable {
+  auto on_read = [this, story, request = std::move(request)](const Result<std::optional<std::string>>& path) mutable {
     --path_lookup_count_;
-    if (!stored) return request.channel.send_error(stored.error());
-    if (!stored->record) return authorize_missing_story(story, std::move(request));
+    if (!path) return request.channel.send_error(path.error());
+    if (!path->has_value()) return authorize_missing_story(story, std::move(request));
     if (story_paths_.size() >= kMaxCachedPathCount) story_paths_.clear();
-    story_paths_[story] = stored->record->path;
+    story_paths_[story] = path->value();
     authorize_story_read(story, std::move(request));
   };
-  read_record<StoryPathRecord>(metadata_, make_story_path_key(story), scope_.bind(std::move(on_read)));
+  path_lookup_.find_path(story, scope_.bind(std::move(on_read)));
 }
 
 // A retired story has no path, so any token may learn that its id is deleted, and none reads what mergers still have.

@@ -5,6 +5,7 @@
 #include <string>
 #include <unordered_map>
 
+#include "access/story_path_lookup.h"
 #include "metadata/metadata_store.h"
 #include "rpc/rpc_server.h"
 #include "runtime/callback_scope.h"
@@ -14,7 +15,7 @@ namespace storylog {
 // The methods that the holder of a token may call, and the right that each needs. All others are for nodes only.
 class AccessPolicy {
  public:
-  AccessPolicy(RpcServer& server, MetadataStore& metadata);
+  AccessPolicy(RpcServer& server, MetadataStore& metadata, StoryPathLookup& path_lookup);
 
   // Dispatches `request`, or answers it with an error. Its channel must have rights.
   void authorize_request(IncomingRequest&& request);
@@ -43,6 +44,7 @@ class AccessPolicy {
 
   RpcServer& server_;
   MetadataStore& metadata_;
+  StoryPathLookup& path_lookup_;
   std::map<MethodId, RpcServer::RequestHandler> rules_;
   std::unordered_map<StoryId, std::string> story_paths_;  // A cache; a story's path never changes.
   size_t path_lookup_count_ = 0;

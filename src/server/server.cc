@@ -105,7 +105,10 @@ Result<bool> run_node(const ServerOptions& options, const NetworkDecorator& add_
   std::optional<etcd::MemberCheck> etcd_member_check;
   std::optional<MetricsService> metrics_service;
   Node node(runtime, **metadata, open_archive, options.node, [&] {
-    if (access_control) access_control->set_clock(node.get_context()->clock);
+    if (access_control) {
+      access_control->set_clock(node.get_context()->clock);
+      access_control->connect_coordinators(*node.get_context());
+    }
     register_process_handlers(*node.get_context());
     metrics_service.emplace(*node.get_context(), runtime, collect_certificate_metrics(options));
     if (options.node.role != NodeRole::kCoordinator) return;
