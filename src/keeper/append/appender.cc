@@ -21,6 +21,13 @@ Duration compute_id_lookback(const CheckedAppend& append, const StoredShard& sha
          std::min(kDefaultIdLookback, (closed_through - append.get_id_check().get_min_id_horizon(shard)) / 2);
 }
 
+size_t count_new_events(const CheckedAppend& append, const StoredShard& shard) {
+  size_t new_count = 0;
+  for (size_t index = 0; index < append.get_call().event_count; ++index)
+    new_count += append.is_new_event(shard, index) ? 1 : 0;
+  return new_count;
+}
+
 EntryTiming choose_entry_timing(const AppendRequest& request, const ShardDescriptor& shard) {
   if (!request.waits_for_tick) return EntryTiming::kImmediate;
   return shard.hash_range == HashRange() ? EntryTiming::kTick : EntryTiming::kSharedTick;
@@ -92,16 +99,26 @@ uint64_t Appender::get_max_event_count(const StoredShard& shard) const {
   return limiter == nullptr ? 0 : (limiter->get_max_event_count() + 1) / 2;
 }
 
-bool Appender::require_rate_quota(const AppendCall& call, const StoredShard& shard) {
+void Appender::throttle_append(const AppendCall& call, const StoredShard& shard, Rejection rejection) {
+  load_meter_.count_throttled_events(call.request.shard, call.event_count);
+  call.responder.send_reply({.rejection = std::move(rejection), .max_event_count = get_max_event_count(shard)});
+}
+
+bool Appender::require_event_count(const AppendCall& call, const StoredShard& shard) {
+  const ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
+  if (limiter == nullptr || call.event_count <= limiter->get_max_event_count()) return true;
+  throttle_append(call, shard, limiter->make_rejection(0ns));
+  return false;
+}
+
+// Duplicates are free. Otherwise each repetition of a long upload would spend its timeout on the stored prefix.
+bool Appender::require_rate_quota(const CheckedAppend& append, const StoredShard& shard) {
   ChronicleLimiter* limiter = partition_.keeper.quotas.find_limiter(shard.record.story.path);
   if (limiter == nullptr) return true;
   std::optional<Rejection> rejection =
-      call.event_count > limiter->get_max_event_count()
-          ? limiter->make_rejection(0ns)
-          : limiter->admit_events(call.event_count, partition_.keeper.node.runtime.get_monotonic_time());
+      limiter->admit_events(count_new_events(append, shard), partition_.keeper.node.runtime.get_monotonic_time());
   if (!rejection) return true;
-  load_meter_.count_throttled_events(call.request.shard, call.event_count);
-  call.responder.send_reply({.rejection = std::move(rejection), .max_event_count = get_max_event_count(shard)});
+  throttle_append(append.get_call(), shard, std::move(*rejection));
   return false;
 }
 
@@ -114,8 +131,7 @@ void Appender::check_storage(const CheckedAppend& append, const StoredShard& sha
     STORYLOG_COVER("keeper.append_back_pressure");
     refusals.defer_events(make_back_pressure_rejection(*cause), is_new);
   } else if (IndexGrowthLimiter& growth = partition_.index_growth; growth.is_active()) {
-    size_t new_count = 0;
-    for (size_t index = 0; index < append.get_call().event_count; ++index) new_count += is_new(index) ? 1 : 0;
+    const size_t new_count = count_new_events(append, shard);
     const size_t admitted_count = growth.admit_events(shard.record.story.path, new_count);
     if (admitted_count == new_count) return;
     size_t visited_count = 0;
@@ -161,7 +177,7 @@ void Appender::process_append(AppendCall call) {
   const bool is_behind_held_append = stream != held_streams_.end();
   const uint64_t last_sequence =
       is_behind_held_append ? stream->second.appends.back().append.get_call().request.sequence : get_last_sequence(key);
-  if (!require_sequence(call, last_sequence) || !require_rate_quota(call, *shard)) return;
+  if (!require_sequence(call, last_sequence) || !require_event_count(call, *shard)) return;
 
   CheckedAppend append(std::move(call));
   if (auto valid = append.validate_events(*shard); !valid) return append.get_call().responder.send_error(valid.error());
@@ -352,6 +368,7 @@ Duration Appender::try_finish_append(const CheckedAppend& append, const StoredSh
 void Appender::store_events(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock,
                             const EventRefusals& refusals) {
   const AppendCall& call = append.get_call();
+  if (partition_clock <= call.request.deadline && !require_rate_quota(append, shard)) return;
   if (shard.record.story.is_window_narrow && append.has_supplied_timestamp())
     widen_story_window(partition_, proposer_, call.request.shard);
   CheckedAppend::Decision decision = append.store_events(shard, partition_clock, refusals, proposer_);

@@ -70,11 +70,13 @@ class Appender final : public AppendSink {
   // These reject the call if they return null or false.
   const StoredShard* require_open_shard(const AppendCall& call);
   static bool require_sequence(const AppendCall& call, uint64_t last_sequence);
-  bool require_rate_quota(const AppendCall& call, const StoredShard& shard);
+  bool require_event_count(const AppendCall& call, const StoredShard& shard);
+  bool require_rate_quota(const CheckedAppend& append, const StoredShard& shard);
   bool require_id_horizon(const CheckedAppend& append, const StoredShard& shard, Timestamp partition_clock) const;
 
   // Refuses the new events if the story may store no more.
   void check_storage(const CheckedAppend& append, const StoredShard& shard, EventRefusals& refusals) const;
+  void throttle_append(const AppendCall& call, const StoredShard& shard, Rejection rejection);
   // See AppendReply::max_event_count.
   uint64_t get_max_event_count(const StoredShard& shard) const;
   uint64_t get_last_sequence(const StreamKey& key) const;
