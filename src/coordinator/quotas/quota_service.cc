@@ -5,14 +5,14 @@
 #include "coordinator/change_counts.h"
 #include "coordinator/quotas/rate_division.h"
 #include "core/names.h"
-#include "schema/catalog.h"
-#include "storage/segment/sealed_record.h"
 
 namespace storylog {
 namespace {
 
 constexpr size_t kMaxReportedChronicleCount = 100;
 constexpr size_t kMaxReportedStoryCount = 100;
+// Divided among all keepers whatever their demand, because a keeper keeps its part while no coordinator answers.
+constexpr double kReservedRateFraction = 0.05;
 
 // Returns the largest fraction that the chronicle uses of any quota.
 double compute_quota_usage(const ChronicleDescription& chronicle) {
@@ -69,14 +69,6 @@ QuotaService::QuotaService(CoordinatorContext& context) : context_(context) {
       });
 }
 
-void QuotaService::update_totals() {
-  for (const auto& [story, sealed_head] : std::exchange(*context_.node.new_catalog_heads, {})) {
-    // Mergers report a damaged head.
-    if (const auto head = unseal_record<CatalogHeadTotals>(sealed_head))
-      context_.stories.set_story_totals(story, head->totals);
-  }
-}
-
 KeeperAllowances QuotaService::compute_allowances() const {
   KeeperAllowances allowances;
   std::vector<const NodeView*> keepers;
@@ -98,7 +90,9 @@ KeeperAllowances QuotaService::compute_allowances() const {
       continue;
     std::vector<double> demands;
     demands.reserve(keepers.size());
-    for (const NodeView* keeper : keepers) demands.push_back(estimate_demand(keeper->load, name));
+    const double min_demand = kReservedRateFraction * static_cast<double>(max_rate) /
+                              static_cast<double>(std::max<size_t>(keepers.size(), 1));
+    for (const NodeView* keeper : keepers) demands.push_back(std::max(estimate_demand(keeper->load, name), min_demand));
     const std::vector<double> parts = divide_rate(static_cast<double>(max_rate), std::move(demands));
     for (size_t index = 0; index < keepers.size(); ++index)
       allowances[keepers[index]->status.node.name].push_back({name, parts[index], max_rate, refusal_cause});

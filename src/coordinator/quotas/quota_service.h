@@ -4,19 +4,20 @@
 #include <string>
 
 #include "coordinator/coordinator_context.h"
+#include "coordinator/quotas/retained_totals.h"
 #include "schema/quota_messages.h"
 
 namespace storylog {
 
-// Serves the quotas and the usage of chronicles, and computes what each keeper enforces. It sends no request of its
-// own: the totals come from the node's mirror of the catalog, and rates and allowances travel with the keepers' polls.
+// Serves the quotas and the usage of chronicles, and computes what each keeper enforces. Rates and
+// allowances travel with the keepers' polls.
 class QuotaService {
  public:
   // Registers the handlers.
   explicit QuotaService(CoordinatorContext& context);
 
-  // Applies the changes of the catalog. Call it several times a second.
-  void update_totals();
+  // See RetainedTotals.
+  void update_totals() { retained_totals_.update_totals(); }
   KeeperAllowances compute_allowances() const;
 
  private:
@@ -35,6 +36,7 @@ class QuotaService {
   UsageReport make_usage_report() const;
 
   CoordinatorContext& context_;
+  RetainedTotals retained_totals_{context_};
   CallbackScope scope_;
 };
 
