@@ -8,7 +8,9 @@ namespace {
 
 constexpr size_t kMaxWaiterCount = 65'536;
 constexpr Duration kPollInterval = 2ms;
-constexpr Duration kRoundInterval = 5ms;  // From the end of a round to the next read.
+// From the end of a round to the next read. Concurrent callers are probably polling, and would keep etcd busy.
+constexpr Duration kRoundInterval = 5ms;
+constexpr Duration kSharedRoundInterval = 25ms;
 
 }  // namespace
 
@@ -40,7 +42,7 @@ void CreationBarrier::wait_for_revision(Revision revision, MonotonicTime deadlin
 }
 
 void CreationBarrier::finish_round(const Result<bool>& result) {
-  timer_->start(kRoundInterval, [this] { start_round(); });
+  timer_->start(round_callbacks_.size() > 1 ? kSharedRoundInterval : kRoundInterval, [this] { start_round(); });
   for (const Callback<bool>& callback : std::exchange(round_callbacks_, {})) callback(result);
 }
 

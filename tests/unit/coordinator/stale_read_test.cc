@@ -65,6 +65,14 @@ TEST_F(StaleReadTest, LookupOfANewStoryDoesNotWaitLongForTheCache) {
   EXPECT_LT((simulator_.get_time() - start) / 1ms, 100);
 }
 
+TEST_F(StaleReadTest, ReadersThatPollForFutureStoriesCauseFewReads) {
+  for (int index = 0; index < 1000; ++index) {
+    send_request(1, ResolveStoryRequest{fmt::format("old/future-{}", index)});
+    simulator_.run_for(1ms);
+  }
+  EXPECT_LT(simulator_.get_metadata().get_traffic().at("last_creation").read_count, 50U);
+}
+
 TEST_F(StaleReadTest, NewChronicleIsNeverReportedAsMissing) {
   ASSERT_THAT(call_coordinator(CreateStoryRequest{kStory}), Succeeds());
   expect_no_absence(DescribeChronicleRequest{"lab"});
