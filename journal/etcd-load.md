@@ -90,6 +90,25 @@ rollback guard stays as it is. None of this grows with the load: at 180,000 even
 
 Half of the remaining requests of a creation are mergers' first reads of the story's catalog key.
 
+## A campaign's requests
+
+A proxy counted the requests of 3 coordinators, 6 keepers and 5 mergers for 40 s on a busy machine, once for each version. 1,000 stories existed, and 1,000 more were created by their first appends while readers polled for them.
+
+| Source | 0.5.0 | Cause | Change | 28b0a2dd |
+|---|---|---|---|---|
+| Mergers' catalog reads | 3,559 | Since a story can be retired, the read of an absent record has two keys, and `BatchingStore` shared only reads of one. So each new or idle story cost a request through the Raft log, also in the pages of `EmptyTailArchiver` | Reads of several keys share requests. An owner reads new stories' records when the first is half due | Under 141 |
+| Lookups of missing stories | 3,525 | One read every 5 ms on each coordinator | See below | 4,107 |
+| Creations | 860 | | None | 951 |
+| All | 10,280 | | | 7,204 |
+
+In the simulator, 600 stories in 3 s on six mergers cost 65 catalog reads with shared requests alone, and 17 with both changes. [On an idle machine](campaign-rise.md#creation), etcd then took 20.0-22.6 CPU-seconds instead of 25.7-28.9.
+
+After a read that several lookups have shared, the next one now waits 25 ms instead of 5. A further run then had 2,488 of those reads, and 5,701 requests in all. It costs a concurrent lookup of an
+uncached story up to 20 ms, and a single caller nothing. The runs on the idle machine precede this change.
+
+**After a zone's loss, the balancer rewrote every partition's record.** It removed the absent keepers from `replaceable_assignees`, in transactions of 100 keys. At full size, those began 2 s after the loss, just as the leaders
+claimed new epochs by compare-and-swap of the same records, and took 3 s in both runs. An absent keeper now stays listed, so the loss changes no record. Only a unit test of the planner shows that.
+
 ## Memory
 
 In a 30-minute run, memory was still rising on keepers and etcd. No leak was found.
