@@ -97,6 +97,9 @@ after two stalls. In the simulator, with pauses of up to 140 ms about once a sec
 |---|---|---|---|---|
 | Seeds | 0 | 0 | 9 | 40 |
 
+On real processes, the busiest story's leader paused 7 s into 50,000 events/s from 1,000 writers, on six keepers and an idle 32-core AMD EPYC virtual machine. In four alternating runs, the longest time-to-final was
+264, 232, 282 and 249 ms with aa182c20, and 121, 110, 118 and 135 ms with the next commit, which has both changes of this section. No run had an error or a wrong answer.
+
 Extending 6 s to 12 after any stall was built too, and gained nothing. The cost is that a machine whose first long pause falls between 6 and 12 s has a needless failover then, as it would later.
 
 `FailoverLatencyTest.LeaderThatOnlyClientsReach` took up to 151 ms in 40 seeds, against its limit of 150. An idle feed is hedged 120 ms after its last update, less that update's unusual age, and a new feed took 40 ms as the usual age, which
