@@ -163,3 +163,16 @@ def test_expired_events_do_not_count_towards_the_stored_bytes(cluster, stored_by
         admin.set_quota("lab", stored_bytes=stored_bytes)
         admin.set_retention(story.path, 1)
         wait_until(lambda: 100_000 <= admin.describe_chronicle("lab").stored_bytes < 101_000, TIMEOUT_SECONDS)
+
+
+@pytest.mark.xfail(reason="journal/bugs/shared-writers-block-other-clients.md", raises=AssertionError, strict=False)
+def test_late_retry_blocks_no_other_thread_of_a_story_while_the_mergers_are_down(cluster):
+    with storylog.connect(cluster.endpoint) as client, ThreadPoolExecutor() as executor:
+        story = client.story("lab/story")
+        story.append("launch", operation_id="launch", timeout=TIMEOUT_SECONDS)
+        wait_until_trimmed(cluster.run_client_command, story.path)
+        for node in cluster.list_nodes("merger"):
+            cluster.kill_node(node["name"])
+        executor.submit(story.append, "launch", operation_id="launch", timeout=12)
+        time.sleep(1)  # The retry is sent first.
+        assert executor.submit(story.append, "new", timeout=8).exception() is None
