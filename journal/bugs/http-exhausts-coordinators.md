@@ -6,6 +6,6 @@
 
 **Cause.** Results, abandoned events and the caches of the 256 sessions are outside the budgets of reads and uploads.
 
-**Not fixed.** No attempt has been made yet. They belong in one budget per process, and work has to end with its client.
+**Partly fixed.** [Listings of claims](claim-listing-exhausts-coordinator.md) are bounded. No attempt has been made at the others. They belong in one budget per process, and work has to end with its client.
 
-**Expected failure.** `test_summaries_of_many_tokens_share_the_memory_for_reads`. The other three triggers have no test of their own.
+**Expected failure.** `test_summaries_of_many_tokens_share_the_memory_for_reads`. The other two triggers have no test of their own.

@@ -6,6 +6,6 @@
 
 **Cause.** Duplicates are charged before they are known. A meter without appends is erased before it is reported, so claim calls have no demand. A share has neither a minimum nor an end.
 
-**Not fixed.** No attempt has been made yet.
+**Partly fixed.** [Claim calls](claim-calls-starve-under-quota.md) get their share. No attempt has been made at the other two.
 
-**Expected failure.** `test_repeated_export_advances_under_a_rate_quota`. The other two have no test of their own.
+**Expected failure.** `test_repeated_export_advances_under_a_rate_quota`. The share of 0 has no test of its own.
