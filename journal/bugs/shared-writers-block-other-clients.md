@@ -2,10 +2,26 @@
 
 **Found by** testers of the core and of quotas, on 0.5.0.
 
-**Symptom.** While the mergers are down, one late retry blocks all new events of its story and token. Uploads that a quota throttles make other chronicles' OTLP exports fail.
+**Symptom.** While the mergers were down, one late retry blocked all new events of its story and token. Uploads that a quota throttled made other chronicles' OTLP exports fail.
 
-**Cause.** All requests of a token share one ordered writer per story, and all uploads one budget without shares.
+**Cause.** All requests of a token shared one ordered writer per story, and all uploads one budget without shares.
 
-**Not fixed.** No attempt has been made yet.
+**Fix.** `WriterPool` gives each request a writer of its own. Only requests with one event of up to 4 KiB and no operation id, which needs no lookup, still share one.
+A writer that has had a failure is not reused, because a keeper may still hold its request. Once the `UploadBudget` is exhausted, a chronicle may still grow to an even share of
+a reserve of 64 MiB. An export counts for its token and the chronicle of `story`, because its records name theirs only later. Halving the capacity for a single chronicle was
+rejected without a trial: it would slow the common cluster with one.
 
-**Expected failure.** `test_late_retry_blocks_no_other_http_client_while_the_mergers_are_down`. The uploads have no test of their own.
+**Cost.** Concurrent requests with operation ids share no batch. Measured with 256 connections, one small event per request, four cores of a busy machine and two runs of 3 s:
+
+| With operation ids | Requests/s | Coordinator, µs per request | Keepers, µs per request |
+|---|---|---|---|
+| 0.5.0 | 35,000 and 33,200 | 28 and 30 | 14 and 16 |
+| With the fix, and the other changes since | 31,300 and 28,400 | 31 and 35 | 22 and 15 |
+
+Without ids, the rates were 38,600 and 32,300 before, and 44,800 and 50,900 after, which shows the noise. The reserve is a soft bound: chronicles that took their shares
+early keep them when more arrive.
+
+**Tests.** `test_late_retry_blocks_no_other_http_client_while_the_mergers_are_down`, `UploadBudgetTest`.
+
+**Not fixed.** The threads that share a `Story` of the Python or C++ client still share its writer, and no attempt has been made. The expected failure is
+`test_late_retry_blocks_no_other_thread_of_a_story_while_the_mergers_are_down`.

@@ -6,6 +6,7 @@
 
 **Cause.** `check_connectivity` counts keepers, not zones. A merger that answers polls counts as live although it reaches nobody. A coordinator that is cut off names only the mergers that it reaches.
 
-**Not fixed.** No attempt has been made yet.
+**Fix for `/readyz`.** A coordinator that reaches the leaders of most partitions is ready, however many keepers are absent. The check ignores their commit lag,
+so that an overload after the zone's loss does not take every coordinator out of service. The test is `test_coordinators_stay_ready_after_the_loss_of_the_largest_zone`.
 
-**Expected failure.** `test_coordinators_stay_ready_after_the_loss_of_the_largest_zone`. The two cuts have no test of their own.
+**Not fixed.** No attempt has been made at the two cuts, and they have no test of their own.
