@@ -45,6 +45,31 @@ TEST(NodeRemovalTest, OperatorCancelsADrainThatBlocksARemoval) {
   EXPECT_TRUE(simulator.run_until([&] { return !cluster_operator.is_replacing_node(); }, 60s));
 }
 
+TEST(NodeRemovalTest, OperatorRemovesALostNodeOnlyAfterItsRegistration) {
+  Simulator simulator;
+  const Scenario scenario{
+      .keeper_count = 2, .coordinator_count = 1, .merger_count = 2, .node_options = {.data_directory = "/data"}};
+  WorkloadState workload;
+  SimulatedCluster cluster(simulator, scenario, workload);
+  ClusterOperator cluster_operator(simulator, cluster);
+  SimulatedMetadata& metadata = simulator.get_metadata();
+  simulator.run_for(2s);
+  cluster_operator.add_merger();
+  cluster_operator.replace_node(cluster.get_host("merger-2"), NodeChange::kRemoveLost);
+  EXPECT_TRUE(simulator.run_until([&] { return !cluster_operator.is_replacing_node(); }, 60s));
+  EXPECT_TRUE(cluster_operator.wait_for_repair(60s));
+
+  // A registration that was sent before the power loss can commit after it.
+  NodeRecord record = *deserialize_versioned<NodeRecord>(metadata.get_key(make_node_key("merger-0")).value().value);
+  record.name = "merger-2";
+  record.address = "merger-2:7400";
+  ASSERT_TRUE(metadata.commit_transaction({.writes = {{make_node_key("merger-2"), serialize_versioned(record)}}}));
+  ASSERT_TRUE(simulator.run_until([&] { return cluster_operator.is_replacing_node(); }, 1s));
+  ASSERT_TRUE(simulator.run_until([&] { return !cluster_operator.is_replacing_node(); }, 60s));
+  const KeyValue entry = metadata.get_key(make_node_state_key("merger-2")).value();
+  EXPECT_EQ(deserialize_versioned<NodeStateRecord>(entry.value)->state, NodeState::kLost);
+}
+
 TEST(NodeRemovalTest, ReadmittedDisksCanReturnAfterAStartWithoutThem) {
   Simulator simulator;
   const Scenario scenario{.keeper_count = 3, .coordinator_count = 1, .node_options = {.data_directory = "/data"}};

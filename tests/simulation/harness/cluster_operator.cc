@@ -19,6 +19,14 @@ void decommission_host(Host& host) {
   host.restart_time = Timestamp::max();
 }
 
+// Runs `task` at once if etcd has the record of `node_name`, or else when it appears.
+void run_after_registration(Simulator& simulator, Session& session, const std::string& node_name, Task task) {
+  if (simulator.get_metadata().get_key(make_node_key(node_name))) return task();
+  session.schedule_task(kStatusInterval, [&simulator, &session, node_name, task = std::move(task)] {
+    run_after_registration(simulator, session, node_name, task);
+  });
+}
+
 }  // namespace
 
 ClusterOperator::ClusterOperator(Simulator& simulator, SimulatedCluster& cluster)
@@ -28,14 +36,17 @@ ClusterOperator::ClusterOperator(Simulator& simulator, SimulatedCluster& cluster
 
 void ClusterOperator::replace_node(Host& host, NodeChange change) {
   STORYLOG_LOG(kInfo, "replacing {} with is_lost={}", host.get_name(), change == NodeChange::kRemoveLost);
-  is_replacing_node_ = true;
   cluster_.get_workload().removed_nodes.insert(host.get_name());
   cluster_.start_host(host.role, simulator_.get_random().draw_bool() ? &host : nullptr, host.zone);
-  if (change == NodeChange::kRemoveLost) {
-    host.disk_damage = DiskDamage::kReplaced;
-    decommission_host(host);
-  }
-  remove_node(host, change);
+  const Task start_removal = [this, &host, change] {
+    is_replacing_node_ = true;
+    remove_node(host, change);
+  };
+  if (change != NodeChange::kRemoveLost) return start_removal();
+  host.disk_damage = DiskDamage::kReplaced;
+  decommission_host(host);
+  // A node that is lost before it registers needs no removal, unless its pending registration still commits.
+  run_after_registration(simulator_, session_, host.get_name(), start_removal);
 }
 
 void ClusterOperator::remove_node(Host& host, NodeChange change) {
