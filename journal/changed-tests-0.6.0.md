@@ -85,3 +85,38 @@ An intact pack is the harder case, because no checksum keeps the rebuild from se
 
 **[A restore with clocks behind](bugs/restore-refills-complete-range.md) cannot be decided from its inputs: agreed.** Two histories with the same backup and the same new clocks can have closed
 different ranges. The options that it lists would each cover some cases, and none was tried.
+
+## From bd3a07a6 to 7913ba7d
+
+A tester who wrote none of these changes read each altered or deleted line of `tests`, and the new arguments in `journal/bugs`. Only the restore's two scripts were run. The changes of the previous tables are not repeated.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `PackArchiveTest.KnownIssueRestoreOmitsAGivenUpPackThatTheMirrorStillNames` | Deleted, for two cases of `LossWithStalledMirror` | **Less coverage.** They show that a stalled mirror no longer leads to that archive. A mirror that [later loses the change](bugs/backup-revives-given-up-pack.md#the-same-with-a-lagging-mirror) still does, so the expected failure should return |
+| `LeaseChecker`, checkpoints | The exemption depends on the generation, the time and the number of renewals | Stricter than in bd3a07a6, but **not as strict as in 0.5.0,** which had none. Every renewal, even a prompt one, excuses one later restart |
+| Six expected failures of `test_known_limits.py` | They moved to `test_shared_cluster.py`, and must pass | The faults and assertions are the same or stricter. **Five timeouts rose,** from 8-70 s to 30-120 s. Each bug outlasts its new one by far, but no test bounds these delays closely. Sanitized builds skip the memory limit |
+| `test_restart_ignores_one_wrong_clock_among_the_coordinators` | It moved, and must pass | The same fault and limit. A replay now precedes the reading of the wall clock, which hides the bug only if it takes 7 s |
+| The tests of spools that were written for a closed port | Their senders list that port too | Corrected, with the same assertions. Two tests have senders without it |
+| `test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_no_other`, `SlowDiskTest`, `SlowMetadataTest`, `SmallClaimTableTest`, `MissingPackTest` | Expected failures must pass | Stricter, with the same limits. The check of the advice `--object KEY` went with that advice |
+| `test_detached_process_ends_if_run_and_its_watchdog_are_killed` | It first waits until `run` has found the group, and must pass | As strict. The case without that wait remains an expected failure |
+| `test_lost_metadata_object_restores_no_revoked_token` | It selects the lost objects by revision | As strict. The gap is now certain |
+| `count_stored_events` | It ignores the notice of a slow flush | Corrected. Any other output still fails, but a stall of 750 ms no longer does |
+| `LeaseRenewerTest.DoesNotCountAnOutageTowardsALaterRefusal` | The refusal ends and returns | Stricter |
+| `SyncDelayTest`, `TickSelectorTest.WritersOfASaturatedEventLoopDoNotSendTogether` | They assert the [new batching and slots](saturated-machines.md) | As exact, about another design. A batch may now wait 4.5 ms instead of 0.5 |
+| `BackupSelectionTest.BackupsOfARehearsalNeverStandForTheOriginals` | The original ran when the rehearsal began | Corrected. The other history has its own test, which requires a refusal |
+| `ClusterOperator` | It removes a lost node only after its registration | As strict for every registered node |
+| `test_wait_for_claimable.py`, `RandomFaultsTest`, `OverloadPlannerTest`, `VerificationTest`, `CongestionWindowTest`, the tests of freezes, the samples of structs | Signatures, names or more cases | As strict. No field of a sample was removed or renumbered |
+
+**The [script of the expired events](bugs/restore-expires-intact-events.md) cannot set itself up, and its copy is as strict: agreed.** The script ends at `accept-loss`, which refuses the lagging mirror. The copy shows the bug on 0.5.0, and passes on 28b0a2dd.
+
+| Argument | Verdict |
+|---|---|
+| [Storage](bugs/undecidable-storage-faults.md): late write-back, an unread corrupt copy, a story that was deleted after the backup, a rolled-back disk, a cut-off client | Agreed. The last holds only if the client's keepers are cut off too, as they are in its test |
+| The same file: a mixed copy of 0.4.0, and an id that it has twice | Undecidable, but **a safe answer exists:** `DATA_LOSS` in both histories, as [its source](outdated-mirrors-and-backups.md#mixed-histories-of-040) says of the first. It costs intact events, so these are trade-offs. And the operator has **not asked** for the effect, since no copy of that release is restored without the option |
+| The same file, and [one wrong clock](bugs/one-clock-sets-the-time.md): most machines restart far ahead | Undecidable after a reboot, but **a fix is possible.** With a silent machine and a long apparent downtime, the cluster could wait for `clock accept-jump`, as it does for a silent majority. That costs the unattended start with a dead machine, so it is a trade-off too |
+| The same file's three limits that were not built | Agreed. They are open bugs, and it does not claim more |
+| [A finished claim is won again after its retention](bugs/claims-end-with-their-evidence.md) | Agreed that the user has asked for it, if the user set that retention. A cluster's default retention is the operator's choice |
+| The two other claims of that file | Agreed. Both choose the error that launches no job twice |
+| [`latest` at a rehearsal's site](bugs/latest-with-several-lineages.md), [a removed merger](bugs/node-misses-accepted-loss.md#what-remains), [an older copy of a spool](bugs/outdated-spool-header.md#what-remains-and-why) | Agreed. Each has two histories with the same input |
+| [A spool after a reboot](bugs/outdated-spool-header.md#what-remains-and-why), [a new process group](bugs/run-loses-control-of-job.md#if-both-are-killed), [a stolen CPU](bugs/stolen-time-delays-failover.md) | Agreed as trade-offs. Each names a fix and its cost |
+| [The security limits](bugs/security-limits.md) | Agreed. The brief requires the original timestamp for any retry, and a conflict must differ from a duplicate |
