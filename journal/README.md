@@ -38,6 +38,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [running-time](running-time.md): Why retention counts only running time
 - [committed-running-time](committed-running-time.md): Why cutoffs follow from one value in etcd, and from no clock
 - [fast-failover](fast-failover.md): Why a silent leader has a shorter, adaptive timeout than one that answers
+- [follower-removal](follower-removal.md): Removing a follower without a fence
 - [failover-tails](failover-tails.md): What made some failovers slow or needless, and what stalls without a fault
 - [catch-up-pacing](catch-up-pacing.md): Why a catch-up sizes its fetches by their delay
 - [slow-links](slow-links.md): Timeouts that measure silence, for readers and between servers
@@ -68,6 +69,10 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [tick-by-utilization](tick-by-utilization.md): Spending spare CPU time on latency, and what limits each headline load
 - [steady-path-limits](steady-path-limits.md): Which waits form the tail of each headline load, and what stands in the way
 - [speed-goals](speed-goals.md): Each speed goal of 0.5.0, its distance to the limit, and the last attempts
+- [saturated-machines](saturated-machines.md): One sync per slot, and a longer tick for overloaded machines
+- [campaign-rise](campaign-rise.md): Why new stories froze during the rise, and what a handoff waits for
+- [window-floor](window-floor.md): Why writers drained their backlogs slowly
+- [hot-story-readers](hot-story-readers.md): What the hot story costs a reader
 - [bulk-path](bulk-path.md): Logging compressed batches unchanged
 - [small-request-compression](small-request-compression.md): Dictionaries for small requests
 - [keeper-speed](keeper-speed.md): The first profile of the keeper

@@ -231,3 +231,57 @@ Before the peak, the slowest tenth of the leaders lost 0.7-0.8 cores to their ho
 
 **A zone's loss is the worst gap, and not one freeze.** The failovers took one second, and most partitions changed their epoch again two to three seconds later. But the slowest event then got about 0.7 s slower
 in each second, for twelve seconds, while the keepers' machines used at most 1.5 cores and their median fell. So some keepers were saturated, and the backlog stayed on them.
+
+## After the speed changes
+
+b9c14053 on 256 other machines, in this order: the new code, 0.5.0, the new code with 900 agents and 6,000 leases, a rise to 2.4 million events/s, and the skeleton twice. The phases and faults are those above.
+The first three runs verified 146 million events each without a violation, and no lease was lost. That commit lacks the later fixes of HTTP, quotas and the testers' finds, and fewer reads for readers that poll.
+
+| Time-to-final in ms: p50; p99; longest | New | 0.5.0 | New, with agents | Limit: the skeleton, p50; p99 |
+|---|---|---|---|---|
+| 300,000 events/s | 26; 78; 308 | 28; 78; 329 | 28; 84; 276 | |
+| The rise | 44; 182; 468 | 45; 199; 1,724 | 51; 207; 787 | |
+| The last 20 s of the peak | 57; 219; 1,035 | 62; 254; 671 | 63; 150; 694 | 27; 322 and 27; 298 |
+| Those without the hot story | 32; 113; 686 | 34; 101; 432 | 34; 122; 694 | 26; 283 and 26; 75 |
+| A keeper pauses | 57; 365; 1,216 | 67; 655; 1,851 | 66; 311; 1,089 | |
+| The hot story's median: before; then | 79; 78 | 89; 104 | 80; 89 | |
+| A zone is lost | 71; 1,016; 3,426 | 105; 1,671; 10,169 | 94; 541; 3,958 | |
+| Failed appends; new epochs then | 0; 28 | **3,280**; 82 | 0; 27 | |
+| Longest freeze: no fault; the pause; the zone | 471; 449; 816 | 1,308; 421; 836 | 519; 595; 563 | |
+| Cores stolen per keeper in those 20 s | 0.09 | 0.17 | 0.16 | 0.16 and 0.12 |
+
+The first run had the quietest hosts, so the third is the fair comparison. Its claim calls took 12 ms at the median, 77 at p99 and at most 485, faults included.
+
+| Phase of one event in the third run's last 20 s of the peak, ms | Measured on | p50: half of the machines; 90%; the last | p99: the same |
+|---|---|---|---|
+| The writer starts late | 119 client hosts | 0.2; 0.4; 4.1 | 2.2; 16; 133 |
+| Leader: request to acknowledgement | 71 leaders | 12; 24; 34 | 46; 79; 95 |
+| Within that, a follower's sync | 81 keepers | 2.6; 4.6; 25 | 13; 38; 262 |
+| Within that, a split story's id registration | 8 id owners | 12; 20; 20 | 27; 50; 50 |
+| Intended send time to acknowledgement | 119 client hosts | 35; 48; 85 | 106; 126; 418 |
+| Intended send time to final | 131 client hosts | 34; 47; 83 | 152; 162; 344 |
+
+| Mean of a machine then, in cores | The process | Its system calls | The tunnel and the rest of the kernel | Waiting for the disk | Stolen | The process waits for a core | Events/s led |
+|---|---|---|---|---|---|---|---|
+| The fastest 90% of the leaders | 0.20 | 0.14 | 0.76 | 0.05 | 0.11 | 0.30 | 17,200 |
+| The slowest 10% | 0.20 | 0.15 | 0.74 | 0.05 | 0.21 | 0.36 | 17,500 |
+| All keepers | 0.18 | 0.13 | 0.70 | 0.06 | 0.16 | 0.28 | |
+| All keepers of 0.5.0 | 0.18 | 0.14 | 0.71 | 0.08 | 0.17 | 0.31 | |
+| The skeleton's keepers | 0.11 with its system calls | | 0.59 | Not measured | 0.12-0.16 | | 14,800 |
+
+**Why the last ones were last.** Without a fault, the slowest events of those 20 s came from writers' hosts that lost 1.0-1.35 of their two cores. Without such hosts, the longest took 387 ms instead of 694.
+The slowest leaders lost twice as much CPU time as the others, for the same work.
+
+| Goal | Result | What stands in the way |
+|---|---|---|
+| A zone's loss: 1 s, no failed append | No failed append; **missed**, 3.4 and 4.0 s | The p99 is above a second for three seconds, and then mostly below 400 ms. Events that were due at the loss took up to 2.9 s, although no freeze exceeded 0.9 s. Single events took 3.4-4.0 s **seven to ten seconds later,** all of it before their stamp. That is not traced. The lead: keepers relayed requests with latencies of 2-5 s then, so some writers or readers still go through a relay to a silent node |
+| A pause: 1 s, and the same median | **Missed** narrowly, 1.1 and 1.2 s; the median rose by 0 and 12% | The slowest events, of the hot story, waited 0.5-0.6 s for their stamp, and as long again to become final |
+| Freezes without a fault: 300 ms | **Missed**, 471 and 519; 367 and 320 in the rise itself | The longest are now in the steady peak. In the third run, that story's reader and writer were starved hosts |
+| p99 within 1.25 times the skeleton's | Met: 182 and 166 for the rise and the peak, against 322 and 298 | That limit is weak, because the skeleton's split story waits for all 81 keepers. Without split stories, the better of its runs had 75, and we have 113-122 |
+| Median within 1.5 times the skeleton's, 41 ms | **Missed**, 58 and 63; met without the hot story | The [second commit of a split story](id-registration.md) |
+| 0.8 cores for a keeper's machine | **Missed**, 1.0 as before. Its disk is busy for 0.15-0.19 of the time instead of 0.26 | The packets have not changed, 5,700 a second. The skeleton needs 0.70. [One slot per tick](saturated-machines.md) would cost latency |
+| 2.4 million events/s with a p99 below 250 ms in every second | **Missed**: the first second above it was at 1.93 million | At 2.4 million, the median keeper's machine used 1.26 cores, and a second's p99 was 0.3-2.5 s. The worst seconds were the hot story's |
+
+**The run at 2.4 million is not verified,** because my commands stopped the servers before the readers had finished, as had happened twice before. No append failed during its 62 measured seconds.
+0.5.0's 1.43 million came from other machines. The first run lacks the samples of 99 load hosts, because the new result files no longer fitted into one transfer and I had deleted the others.
+These are one or two runs of all changes together; each change's own gain is in its entry.

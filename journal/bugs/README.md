@@ -6,7 +6,6 @@ Each bug is listed under one model-labelled cause. [Remaining limits](../remaini
 
 The [known issues](../../docs/known-issues.md) also list what remains of partly fixed bugs.
 
-- [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers freezes most partitions again
 - [upgrade-delays-events](upgrade-delays-events.md): A rolling upgrade delays events by more than 300 ms
 - [new-ids-wait-for-an-upload](new-ids-wait-for-an-upload.md): New ids wait for an upload that has lost events
 - [sudden-load-and-slow-keepers](sudden-load-and-slow-keepers.md): A sudden load queues, and a keeper that becomes slow keeps its stories
@@ -14,22 +13,20 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [first-appends-time-out](first-appends-time-out.md): Appends time out when 80,000 writers create their stories at once
 - [resumed-follow-unnecessary-expiry](resumed-follow-unnecessary-expiry.md): A resumed follow is `EXPIRED` although it has missed no event
 - [outdated-mirrors-list-all-keys](outdated-mirrors-list-all-keys.md): Each coordinator with an outdated mirror lists all of etcd
-- [status-is-slow-at-full-size](status-is-slow-at-full-size.md): `status` takes over 2 s at full size
 - [very-slow-links-repeat-builds](very-slow-links-repeat-builds.md): Mergers repeat builds on very slow links
 - [full-disk-delays-erasure](full-disk-delays-erasure.md): Open events delay the erasure of a deleted story on a nearly full disk
-- [chronicle-token-reads-need-etcd](chronicle-token-reads-need-etcd.md): While etcd is down, a token for one chronicle cannot read merged events
-- [expired-bytes-count-towards-quota](expired-bytes-count-towards-quota.md): Expired events count towards `stored_bytes` for ten minutes
 - [future-timestamp-delays-appends](future-timestamp-delays-appends.md): Reading another writer's future timestamp delays the client's appends
-- [http-exhausts-coordinators](http-exhausts-coordinators.md): HTTP requests exhaust a coordinator's memory
 - [idle-entries-use-up-reserve](idle-entries-use-up-reserve.md): Full keepers used up their reserve, and did not recover when the mergers returned
-- [one-clock-sets-the-time](one-clock-sets-the-time.md): One wrong clock sets the cluster time, or stops a partition
-- [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
 - [reads-exhaust-mergers](reads-exhaust-mergers.md): Summaries, `latest` and many runs exhaust a merger's memory or CPU
 - [resharding-exhausts-indexes](resharding-exhausts-indexes.md): Resharding stories with a long window fills every keeper's index
 - [restore-refills-complete-range](restore-refills-complete-range.md): A restore with clocks behind refills ranges that were read as complete
 - [shared-writers-block-other-clients](shared-writers-block-other-clients.md): One HTTP client's requests make other clients' fail
 - [zone-faults-fail-calls](zone-faults-fail-calls.md): Some faults of one zone make other zones' calls fail
-- [claims-refused-after-acceptance](claims-refused-after-acceptance.md): Claims stay refused after a successful `accept-loss`
+- [claims-end-with-their-evidence](claims-end-with-their-evidence.md): Claims whose deciding events are gone
+- [outdated-spool-header](outdated-spool-header.md): A cached attempt limit was lost too easily, and trusted too easily
+- [paused-id-owner-slows-hot-story](paused-id-owner-slows-hot-story.md): A paused id owner slows the hot story for the whole pause
+- [security-limits](security-limits.md): The documented security limits
+- [undecidable-storage-faults](undecidable-storage-faults.md): Limits of storage and restores that stay open
 
 ## Expiry and id reuse
 
@@ -69,11 +66,14 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [cached-claim-after-abandoned-segments](cached-claim-after-abandoned-segments.md): A claim in an abandoned segment was finished twice
 - [checkpoint-makes-claim-stale](checkpoint-makes-claim-stale.md): One claim's checkpoint made another claim stale
 - [claim-calls-block-other-chronicles](claim-calls-block-other-chronicles.md): One chronicle's claim calls block a partition's claims, and kept-alive leases expire
+- [claim-calls-starve-under-quota](claim-calls-starve-under-quota.md): Claim calls starve beside a throttled writer (part of B77)
+- [claim-listing-exhausts-coordinator](claim-listing-exhausts-coordinator.md): One HTTP listing of claims exhausts a coordinator (part of B74)
 - [claim-suspicions](claim-suspicions.md): Suspected bugs of claims and `storylog run`
 - [claim-two-results](claim-two-results.md): Two owners and two results when a claim's events expire
 - [claim-without-first-steps](claim-without-first-steps.md): A claim without its first 17 steps was won again although later ones survived
 - [claims-list-hides-loss](claims-list-hides-loss.md): After a loss, `storylog claims list` prints a shorter list and exits with 0
 - [claims-need-a-direct-coordinator](claims-need-a-direct-coordinator.md): Leases freeze on a leader without coordinators, and conditions and finishes fail
+- [claims-refused-after-acceptance](claims-refused-after-acceptance.md): Claims stay refused after a successful `accept-loss`
 - [conditional-claims](conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
 - [example-evaluates-twice](example-evaluates-twice.md): The example agent stored an evaluation twice
 - [example-evaluation-conflict](example-evaluation-conflict.md): A run of the example could never finish once two agents had chosen different learning rates
@@ -144,6 +144,7 @@ The client keeps durable queues in directories that other processes change.
 - [spool-false-data-loss](spool-false-data-loss.md): After a power loss, `spool flush` reported `DATA_LOSS` for stored events
 - [spool-flush-ignores-earlier-refusals](spool-flush-ignores-earlier-refusals.md): `spool flush` succeeded although refused events remained
 - [spool-full-disk-refusal](spool-full-disk-refusal.md): A spool on a full disk could not drain past a refused event
+- [spool-goes-to-any-cluster](spool-goes-to-any-cluster.md): The spool of a writer that never reached a cluster was sent to any
 - [spool-header-damage](spool-header-damage.md): A damaged spool header blocked all events of its log
 - [spool-lost-end](spool-lost-end.md): `spool flush` took the damaged end of a spool for its end
 - [spool-mixed-ids-are-not-batched](spool-mixed-ids-are-not-batched.md): A spool did not batch a run with both forms of id on a split story
@@ -200,6 +201,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 
 - [abandoned-successor-hides-entries](abandoned-successor-hides-entries.md): A rewritten object of an abandoned history made live stories read as lost
 - [append-hangs-after-restore](append-hangs-after-restore.md): After a restore, a running client's appends timed out if the path had a tombstone
+- [archive-now-is-2262](archive-now-is-2262.md): `now` was the year 2262 in an archive with a deleted story
 - [archive-replay-after-restore](archive-replay-after-restore.md): After a restore, `archive replay` of a chronicle was never complete
 - [archive-replay-oversized-offset](archive-replay-oversized-offset.md): `archive replay` reported `DATA_LOSS` for over 8 MiB of events at one timestamp
 - [archive-replay-verdicts](archive-replay-verdicts.md): Wrong verdicts of `archive replay`
@@ -211,6 +213,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [backup-reuses-incomplete-subtree](backup-reuses-incomplete-subtree.md): A new backup lacked a pack that the location had lost
 - [backup-revives-abandoned-deletion](backup-revives-abandoned-deletion.md): A backup soon after the restore of an older one kept abandoned deletions and events
 - [backup-revives-given-up-pack](backup-revives-given-up-pack.md): A backup that overlapped an accepted loss had an id twice
+- [cached-layout-of-lost-story](cached-layout-of-lost-story.md): A connected client replayed a story that a restore had lost
 - [chronicle-omits-unknown-range](chronicle-omits-unknown-range.md): A chronicle's replay was complete in a range that its story reported as lost
 - [coordinator-misses-recovery](coordinator-misses-recovery.md): A coordinator that missed a recovery kept running, and accepted revoked tokens
 - [damaged-successor-unnamed](damaged-successor-unnamed.md): `archive verify` named a missing key for a damaged rewritten object
@@ -226,6 +229,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [keeper-failure-after-recovery](keeper-failure-after-recovery.md): A keeper that fails between its report to a recovery and the first epoch stops its partitions
 - [large-chronicle-unreadable-after-restore](large-chronicle-unreadable-after-restore.md): After a restore, a chronicle with about 100,000 stories could not be read
 - [latest-backup-and-replacement](latest-backup-and-replacement.md): `latest` ignored the cluster, and a damaged backup made an intact archive unusable
+- [latest-with-several-lineages](latest-with-several-lineages.md): `latest` failed, or selected a stale backup, in a location with several lineages
 - [lost-redirect](lost-redirect.md): A rewritten file without its redirect was missing from listings
 - [lost-story-reads-as-deleted](lost-story-reads-as-deleted.md): After a restore, a lost story read as deleted
 - [lost-story-unavailable](lost-story-unavailable.md): A connected client's replay of a lost story timed out after a restore
@@ -287,6 +291,7 @@ Losses are recorded in several copies, which are compared by time. See [lost-ran
 - [accept-loss-with-cut-merger](accept-loss-with-cut-merger.md): `accept-loss` timed out while one merger was cut off from etcd
 - [accept-loss-without-effect](accept-loss-without-effect.md): `accept-loss` succeeded without giving anything up
 - [acceptance-covers-later-loss](acceptance-covers-later-loss.md): `accept-loss` covered a later loss, and missed an earlier one
+- [accepted-loss-removes-fence](accepted-loss-removes-fence.md): An accepted loss removes a fence
 - [cached-id-page-outlives-accepted-loss](cached-id-page-outlives-accepted-loss.md): A cached page of ids outlived `accept-loss`
 - [damaged-pack-table-stays](damaged-pack-table-stays.md): A pack with a damaged table could be neither repaired nor given up
 - [delayed-acceptance](delayed-acceptance.md): A delayed `accept-loss` request covered a later loss
@@ -442,8 +447,11 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [delayed-first-clock-sample](delayed-first-clock-sample.md): A coordinator's delayed first sample shifted the cluster time
 - [denied-member-list](denied-member-list.md): `status` was never healthy if etcd denied the list of its members
 - [extended-deadline-reorders-after-handoff](extended-deadline-reorders-after-handoff.md): After a clock step and a handoff, a writer's event is stored behind a later one
+- [follower-removal-freezes](follower-removal-freezes.md): After a zone's loss, dropping the followers froze most partitions again
+- [future-entry-stops-partition](future-entry-stops-partition.md): A leader's uncommitted entry from the future stopped its partition
 - [hung-reads-block-restart](hung-reads-block-restart.md): One keeper's hung reads stopped its partitions after a restart
 - [log-end-evidence](log-end-evidence.md): A shortened log could go unnoticed after a power loss
+- [one-clock-sets-the-time](one-clock-sets-the-time.md): One wrong clock set the cluster time
 - [outdated-story-cache](outdated-story-cache.md): A coordinator without etcd applied outdated retentions
 - [read-error-counted-as-loss](read-error-counted-as-loss.md): A read error that had ended counted as lost entries
 - [reads-without-etcd](reads-without-etcd.md): Without etcd and one merger, archived stories were unreadable
@@ -452,6 +460,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [retried-slow-leader-freeze](retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
 - [slow-disk-stops-two-keepers](slow-disk-stops-two-keepers.md): With one keeper down, slow fsyncs on another stopped all appends
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
+- [standby-and-assignee-alternate](standby-and-assignee-alternate.md): A starved follower and a standby kept replacing each other
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
 - [candidate-waits-for-pauses](candidate-waits-for-pauses.md): A candidate's catch-up waited for other partitions' pauses
@@ -459,10 +468,12 @@ Copies that the catalog did not list, and shared queues for slow storage.
 
 ## Interfaces, administration and tests
 
+- [acceptance-test-races-with-upload](acceptance-test-races-with-upload.md): A test of `accept-loss` failed if a merge came first
 - [append-file-input-end](append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
 - [batch-refusals](batch-refusals.md): One event's refusal failed its whole batch
 - [check-accepts-other-host](check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checker-misses-expiry-on-lagging-keeper](checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reported the reuse of an expired id as a duplicate
+- [chronicle-token-reads-need-etcd](chronicle-token-reads-need-etcd.md): While etcd is down, a token for one chronicle cannot read merged events
 - [client-input-edges](client-input-edges.md): Matrices, unparsable MCP requests, generations and spool leftovers
 - [concurrent-appends-overloaded](concurrent-appends-overloaded.md): Concurrent appends above 256 MiB failed at once
 - [concurrent-node-removals](concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
@@ -472,8 +483,10 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [empty-endpoint](empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](empty-range-without-rights.md): A token without the read right got the verdict of an empty range
 - [event-stream-has-no-start-id](event-stream-has-no-start-id.md): An HTTP follow from `now` skipped events when it reconnected
+- [expired-bytes-count-towards-quota](expired-bytes-count-towards-quota.md): Expired events count towards `stored_bytes` for ten minutes
 - [extreme-intervals-and-starts](extreme-intervals-and-starts.md): A long `tiers.collect_interval` overflowed, and the highest start hung a replay
 - [fields-and-order-of-summaries](fields-and-order-of-summaries.md): `fields` turned NaN into text, and rows without a run id sorted first
+- [http-exhausts-coordinators](http-exhausts-coordinators.md): HTTP requests exhaust a coordinator's memory
 - [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
 - [http-response-outlives-token](http-response-outlives-token.md): An HTTP read went on after its token had expired or been revoked
 - [http-slow-reader](http-slow-reader.md): An HTTP replay was cut off although its client read
@@ -495,19 +508,26 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [otlp-drops-records](otlp-drops-records.md): OTLP dropped records with status 200
 - [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
+- [piped-lines-out-of-order](piped-lines-out-of-order.md): A pipe stored later lines while earlier ones were missing
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
+- [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
 - [raw-status-hides-valid-lines](raw-status-hides-valid-lines.md): `format=raw` gave a status that shippers drop for a batch with valid lines
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [revocation-evicts-other-tokens](revocation-evicts-other-tokens.md): Any revocation made nodes forget the other idle tokens
+- [revocation-test-assumes-a-gap](revocation-test-assumes-a-gap.md): The test of a lost revocation assumed a gap that it had not made
 - [simulated-operator-omits-accept-jump](simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
+- [simulated-operator-removes-unregistered-node](simulated-operator-removes-unregistered-node.md): The simulated operator waited for the removal of a node that never registered
 - [simulation-cpu-limit](simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
 - [slow-uplink-resends-events](slow-uplink-resends-events.md): A slow or long link made a writer resend its events until they timed out
 - [status-discards-slow-reply](status-discards-slow-reply.md): `status --timeout 2s` failed just after a merger was paused
+- [status-is-slow-at-full-size](status-is-slow-at-full-size.md): `status` got no reply at full size
 - [streamed-append-status](streamed-append-status.md): The status of a streamed append claimed more than was stored
 - [stuck-handoff-status](stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token
+- [wait-notice-fails-test](wait-notice-fails-test.md): A test failed for the notice of a slow flush
 - [web-page-misstates-data](web-page-misstates-data.md): The page showed stale, expired or deleted data as complete, and ranked unlike a summary
+- [writers-wait-at-a-paused-relay](writers-wait-at-a-paused-relay.md): Writers wait at a paused relay
