@@ -12,6 +12,9 @@ namespace storylog::simulation {
 // the fault model, the damaged disks of each role are in one failure domain.
 class FaultInjector {
  public:
+  // Every fault heals by the injector's own timers within this time, whatever the cluster does.
+  static constexpr Duration kMaxFaultDuration = 66s;
+
   // Every host must have been started.
   FaultInjector(Simulator& simulator, const Scenario& scenario, SimulatedCluster& cluster,
                 ClusterOperator& cluster_operator);

@@ -9,6 +9,8 @@ namespace {
 constexpr size_t kMaxMergerCount = 6;
 // An attempt of a drain has ended by then.
 constexpr Duration kCancellationDelay = 6s;
+constexpr Duration kMaxCutDuration = 60s;
+static_assert(kMaxCutDuration + kCancellationDelay <= FaultInjector::kMaxFaultDuration);
 
 std::vector<Host*> list_hosts(std::deque<Host>& hosts, NodeRole role) {
   std::vector<Host*> selected;
@@ -26,7 +28,7 @@ void FaultInjector::cut_node_from_metadata(Host& /*host*/, Duration /*duration*/
       scenario_.coordinator_count > 1 && random_.draw_bool(0.7) ? NodeRole::kCoordinator : NodeRole::kMerger;
   std::vector<Host*> candidates = list_hosts(hosts_, role);
   const Host* node = random_.draw_element(candidates);
-  const Duration duration = random_.draw_duration({5s, random_.draw_choice<Duration>({20s, 20s, 60s})});
+  const Duration duration = random_.draw_duration({5s, random_.draw_choice<Duration>({20s, 20s, kMaxCutDuration})});
   STORYLOG_COVER("fault.node_cut_from_metadata");
   STORYLOG_LOG(kInfo, "cutting {} from etcd for {}", node->get_name(), duration);
   network_.cut_link(node->get_name(), SimulatedMetadata::kMachineName);

@@ -85,7 +85,7 @@ void Simulation::run_fault_phase() {
     // A short interval aims the next fault at the recovery from this one.
     simulator_.run_for(random.draw_duration({0ms, random.draw_bool(0.3) ? 250ms : scenario_.max_fault_interval}));
   }
-  STORYLOG_CHECK(simulator_.run_until([&] { return !injector.has_active_faults(); }));
+  STORYLOG_CHECK(simulator_.run_until([&] { return !injector.has_active_faults(); }, FaultInjector::kMaxFaultDuration));
   STORYLOG_LOG(kInfo, "all faults have healed");
   // A recovery of etcd may wait for tiers.archive_grace, in addition to kRecoveryTimeout.
   if (scenario_.has_archive) {
