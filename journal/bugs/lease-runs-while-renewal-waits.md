@@ -19,7 +19,7 @@
 | Count at most 100 ms for each commit | With slow disks, leases would last several times as long |
 | Add the time of a stall once the log commits | The lease would expire just before its owner gets the reply and renews again |
 
-**Cost.** After a commit lag above 80 ms, an expiry is late by that lag. A stall still costs a lease up to those 80 ms. The waiting renewal of an owner that has died keeps its lease until the call's timeout.
+**Cost.** After a commit lag above 80 ms, an expiry is late by that lag, which is at most 4 s. A stall still costs a lease up to those 80 ms. The waiting renewal of an owner that has died keeps its lease until the call's timeout.
 
 **Tests.** `ClaimRenewalTest`, and `ClaimKeepAliveTest` with random faults of the servers, of which 400 seeds passed.
 Seed 1001 of the simulation reported such a checkpoint as unexplained. The checker now accepts one that a renewal of its generation explains, and counts all others as before.
@@ -28,7 +28,9 @@ Seed 1001 of the simulation reported such a checkpoint as unexplained. The check
 and dropped the time by which the clock trailed. A lag of up to 4 s is now no stall while the log commits at least once a second. The clock trails by the exact maximum of the last second's lags, because the
 former peak could be reset just after a commit, before the owner had its reply. The test is `ClaimRenewalTest.OnlyADeadOwnersLeaseExpiresWithSlowDisks`.
 
-Leases then still paused while commits were over 1 s apart, or lagged by over 4 s. The log now counts as stalled only after twice the longest of its last eight intervals, between 1 and 10 s, and the lag has no limit.
-That is safe for a live owner at any lag: the clock never passes a time that the log has not committed for a second, and a renewal restarts the lease on arrival. Counting a second of every stall was rejected, since
-a single outage would then cost each lease that second. An expiry is late by the lag. With commits over 10 s apart, no renewal succeeds within its default timeout, so leases pause as promised.
-The test is `OnlyADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart`.
+**Open.** Leases still pause while commits are over 1 s apart, or lag by over 4 s: `KnownIssueADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart`.
+
+**A fix that was undone.** 34be807c counted the log as stalled only after twice the longest of its last eight intervals, up to 10 s, and at any lag. Its argument was that the clock never passes a time that the log
+has not committed for a second. A tester showed a double launch with it: with fsyncs that rose to 1.6 s, an owner that renewed 1.3 s after each reply lost its lease of 3.9 s. The lease restarts when the renewal
+arrives, the reply takes seconds, and the clock trails by that lag for only one second after it. The simulated owner had renewed after 130 ms. A delayed job is better than a second launch, so the change is reverted.
+A fix must restart the lease when the reply is sent.

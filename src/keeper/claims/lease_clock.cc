@@ -6,20 +6,15 @@ namespace storylog::keeper {
 
 Duration LeaseClock::advance_clock() {
   constexpr Duration kMaxDelay = 1s;
-  constexpr Duration kMaxCommitInterval = 10s;  // The default timeout of a renewal.
+  constexpr Duration kMaxCommitLag = 4s;
   KeeperContext& keeper = partition_.keeper;
   const MonotonicTime now = keeper.node.runtime.get_monotonic_time();
   const Duration step = now - std::exchange(step_time_, now);
   const Duration commit_lag = keeper.node.clock.get_time() - partition_.state.get_clock();
-  if (std::exchange(committed_clock_, partition_.state.get_clock()) != partition_.state.get_clock()) {
-    std::shift_left(commit_intervals_.begin(), commit_intervals_.end(), 1);
-    commit_intervals_.back() = commit_time_ && step <= kMaxDelay ? now - *commit_time_ : 0ns;
-    commit_time_ = now;
-  }
+  if (std::exchange(committed_clock_, partition_.state.get_clock()) != partition_.state.get_clock()) commit_time_ = now;
   // With slow disks, the lag exceeds kMaxDelay before every commit, although all renewals succeed.
-  const Duration max_interval = std::clamp(2 * std::ranges::max(commit_intervals_), kMaxDelay, kMaxCommitInterval);
-  const bool is_committing = commit_time_ && now - *commit_time_ <= max_interval;
-  const bool is_stalled = step > kMaxDelay || (commit_lag > kMaxDelay && !is_committing);
+  const bool is_committing = commit_time_ && now - *commit_time_ <= kMaxDelay;
+  const bool is_stalled = step > kMaxDelay || commit_lag > (is_committing ? kMaxCommitLag : kMaxDelay);
   unconfirmed_time_ = is_stalled ? 0ns : unconfirmed_time_ + step;
   while (!peak_lags_.empty() && (is_stalled || peak_lags_.back().commit_lag <= commit_lag)) peak_lags_.pop_back();
   while (!peak_lags_.empty() && now - peak_lags_.front().time > kMaxDelay) peak_lags_.pop_front();

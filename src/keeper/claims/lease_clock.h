@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <deque>
 #include <optional>
 
@@ -16,8 +15,7 @@ class LeaseClock {
   LeaseClock(PartitionContext& partition, Proposer& proposer) : partition_(partition), proposer_(proposer) {}
 
   // Adds elapsed time once a coordinator has answered a later request, and once the commit delay has passed. Drops it
-  // if the coordinators were silent for a second in between, or the log for a second and for twice its recent
-  // intervals.
+  // if the coordinators or the log were silent for a second in between, or the commit lag exceeded 4 s.
   Duration advance_clock();
   // Returns the time before the last advance_clock call that may still be added.
   Duration get_unconfirmed_time() const { return unconfirmed_time_; }
@@ -36,9 +34,8 @@ class LeaseClock {
   Duration unconfirmed_time_{};
   MonotonicTime step_time_ = partition_.keeper.node.runtime.get_monotonic_time();
   Timestamp committed_clock_ = partition_.state.get_clock();
-  std::optional<MonotonicTime> commit_time_;    // When `committed_clock_` last changed.
-  std::array<Duration, 8> commit_intervals_{};  // Between its last changes.
-  std::deque<LagSample> peak_lags_;             // Of the last second. Each is higher than all later samples.
+  std::optional<MonotonicTime> commit_time_;  // When `committed_clock_` last changed.
+  std::deque<LagSample> peak_lags_;           // Of the last second. Each is higher than all later samples.
 };
 
 }  // namespace storylog::keeper
