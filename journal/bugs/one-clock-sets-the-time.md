@@ -19,4 +19,6 @@ A cold start waits 30 s instead of 3 s for silent nodes if neither most machines
 **What remains.** If most machines restart with the same wrong clock, the cluster adopts it. Every input that it has, the saved time included, then equals that of a real downtime of that length, after which it must
 [start by itself](../running-time.md). The only coordinator of a cluster steers it by 1 ms a second, since it is the configured reference. A jumped machine with three nodes that reach etcd but no other machine still saves its time.
 
+A later tester found [a regression](cold-start-follows-keepers-clocks.md) of the cold start's vote, and [a gap](starting-node-adopts-jumped-clock.md) in a node's start.
+
 **Tests.** `WrongMachineTest`, `SharedMachineTest` and `test_restart_ignores_one_wrong_clock_among_the_coordinators`. The finding's third part is [future-entry-stops-partition](future-entry-stops-partition.md).

@@ -108,7 +108,8 @@ std::vector<ClockReading> select_machine_readings(std::vector<ClockReading> read
   return selected;
 }
 
-WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, const ClockOptions& options) {
+WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, size_t reference_count,
+                                     const ClockOptions& options) {
   const auto has_majority = [&](Duration offset, Duration max_distance) {
     const auto agrees = [&](const ClockReading& reading) {
       return std::chrono::abs(reading.wall_offset - offset) <= max_distance;
@@ -116,13 +117,16 @@ WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, 
     return 2 * std::ranges::count_if(readings, agrees) > std::ssize(readings);
   };
   const Duration median = compute_medians(readings, &ClockReading::wall_offset).lower;
+  // Only the references need a time daemon, so the other wall clocks may all be seconds off.
+  const Duration offset = select_reference_wall_offset(readings, median, options.max_reference_offset).value_or(median);
+  if (select_references(readings, &ClockReading::wall_offset, offset, options.max_offset).size() > 1)
+    return {offset, has_majority(median, options.max_reference_offset)};
   if (has_majority(median, options.max_offset))
     return {select_reference_wall_offset(readings, median, options.max_offset).value_or(median), true};
-  // Only the references need a time daemon, so the other wall clocks may all differ.
-  const Duration offset = select_reference_wall_offset(readings, median, options.max_reference_offset).value_or(median);
-  const bool is_confirmed =
-      select_references(readings, &ClockReading::wall_offset, offset, options.max_offset).size() > 1;
-  if (is_confirmed) return {offset, has_majority(median, options.max_reference_offset)};
+  const auto reaches_offset = [&](const ClockReading& reading) {
+    return reading.is_reference && reading.wall_offset >= offset;
+  };
+  if (reference_count == 1 || std::ranges::count_if(readings, reaches_offset) > 1) return {offset, false};
   return {std::min(offset, median), false};
 }
 

@@ -51,9 +51,10 @@ Duration compute_majority_lead(const std::vector<ClockReading>& readings);
 // Returns one reading of each machine, if possible a reference's.
 std::vector<ClockReading> select_machine_readings(std::vector<ClockReading> readings);
 
-// Selects the wall offset at which a stopped cluster starts, from one reading of each machine: one that more than half
-// show, if possible a reference's, or else one that two references show. Otherwise the earlier clock wins, because only
-// a start in the future is permanent.
-WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, const ClockOptions& options);
+// Selects the wall offset at which a stopped cluster starts, from one reading of each machine: one that two references
+// show, or else one that more than half show, or else one that two references or the only one reach. Otherwise the
+// earlier clock wins, because only a start in the future is permanent. `reference_count` includes silent references.
+WallClockVote count_wall_clock_votes(const std::vector<ClockReading>& readings, size_t reference_count,
+                                     const ClockOptions& options);
 
 }  // namespace storylog

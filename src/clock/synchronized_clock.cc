@@ -26,6 +26,8 @@ constexpr Duration kTieBreakTimeout = 30s;
 // of the keepers' machines suffice. Without those the cluster is beyond its fault model, and only an operator starts
 // it.
 constexpr Duration kMajorityTimeout = 45s;
+// How long a starting node samples other peers if the only machine that has the time leads the local wall clock.
+constexpr Duration kSecondMachineTimeout = 3s;
 // How far the confirmed time advances without a new confirmation.
 constexpr Duration kConfirmationDuration = 3s;
 // Per round. Other nodes follow a round later, so each limit is also the skew that the correction causes.
@@ -212,8 +214,17 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
   STORYLOG_CHECK(!is_synchronized_, "a running clock must not be set");
   if (list_references().empty()) return false;
   if (const std::vector<ClockReading> readings = list_current_readings(now); !readings.empty()) {
-    const ClockTarget target =
-        select_clock_target(limit_unconfirmed_leads(readings, read_own_clock(now), options_), options_);
+    const ClockReading own_reading = read_own_clock(now);
+    const ClockReading& reading = readings.front();
+    // If the clock of the only sampled machine has jumped, this node would become the second vote for its time.
+    const bool is_unconfirmed_lead = select_machine_readings(readings).size() == 1 &&
+                                     !is_same_machine(reading.machine, own_reading.machine) &&
+                                     reading.offset - reading.error > own_reading.wall_offset + options_.max_offset;
+    if (is_unconfirmed_lead && now - first_round_time_.value_or(now) < kSecondMachineTimeout) {
+      sampler_.replace_random_peer(registered_nodes_);
+      return false;
+    }
+    const ClockTarget target = select_clock_target(limit_unconfirmed_leads(readings, own_reading, options_), options_);
     clock_.set_time(now, clock_.get_time(now) + target.offset);
     jump_count_ = readings.front().jump_count;
     reference_error_ = std::ranges::max(readings, {}, &ClockReading::error).error;
@@ -253,7 +264,7 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
   for (const ClockReading& reading : readings) stop_time = std::max(stop_time, reading.recorded_time);
   readings.push_back(read_own_clock(now));
   readings = select_machine_readings(std::move(readings));
-  const WallClockVote vote = count_wall_clock_votes(readings, options_);
+  const WallClockVote vote = count_wall_clock_votes(readings, list_references().size(), options_);
   const Timestamp wall_time = clock_.get_time(now) + vote.offset;
   const Duration lead = wall_time - saved_time_.get_time();
   // A coordinator that reaches no other machine cannot tell whether the cluster is still running. If there is no other

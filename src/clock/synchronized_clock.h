@@ -27,7 +27,8 @@ namespace storylog {
 // Invariants. Finality needs none of them, since only committed entries close ranges; expiry and availability do.
 // - get_time never decreases in a process: the clock steps only forward, and loses a lead by running slower.
 // - It steps only to a time that half of the machines and at least two show, or to a jump that an operator accepted,
-//   because a time in the future would close ranges for good. One machine's wrong clocks therefore move no other.
+//   because a time in the future would close ranges for good. One machine's wrong clocks therefore move no other,
+//   except a starting one that finds no second machine with the time.
 // - get_confirmed_time is never above get_time, and stops a few seconds after other clocks last agreed. The running
 //   time uses it, so an isolated node with a wrong clock deletes nothing.
 // - No node follows a provisional reading while it has another, so a coordinator that starts from delayed samples does

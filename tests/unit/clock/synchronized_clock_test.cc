@@ -542,6 +542,74 @@ TEST_F(SynchronizedClockTest, CoordinatorsSetTheStartTimeIfTheOtherWallClocksAll
   EXPECT_LT(measure_error_ms(), 5);
 }
 
+TEST_F(SynchronizedClockTest, OnlyCoordinatorSetsTheStartTimeIfTheOtherWallClocksAllDiffer) {
+  stop_all_nodes(0s);
+  simulator.run_for(8s);
+  for (int index = 0; index < 3; ++index)
+    get_host_clock(fmt::format("keeper-{}", index)).step_wall_time(-2s * (index + 1));
+  start_all_nodes();
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_F(SynchronizedClockTest, TwoCoordinatorsOutvoteKeepersThatAgreeOnAnEarlierStartTime) {
+  start_nodes({"coordinator-1"});
+  stop_all_nodes(0s);
+  simulator.run_for(8s);
+  for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) get_host_clock(name).step_wall_time(-4s);
+  start_nodes({"coordinator-0", "coordinator-1", "keeper-0", "keeper-1", "keeper-2"});
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_F(SynchronizedClockTest, EarlierOfTwoCoordinatorsSetsTheStartTimeIfAllWallClocksDiffer) {
+  start_nodes({"coordinator-1"});
+  stop_all_nodes(0s);
+  simulator.run_for(8s);
+  get_host_clock("coordinator-1").step_wall_time(5s);
+  for (int index = 0; index < 3; ++index)
+    get_host_clock(fmt::format("keeper-{}", index)).step_wall_time(-2s * (index + 1));
+  start_nodes({"coordinator-0", "coordinator-1", "keeper-0", "keeper-1", "keeper-2"});
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_F(SynchronizedClockTest, KeepersThatAgreeOutvoteTheOnlyCoordinatorAtTheStart) {
+  stop_all_nodes(0s);
+  get_host_clock("coordinator-0").step_wall_time(8s);
+  start_all_nodes();
+  EXPECT_LT(measure_error_ms(), 50);
+}
+
+// The machine that jumps has the only coordinator, and enough keepers to fill a starting node's slots for peers.
+TEST_F(SynchronizedClockTest, StartingNodeSamplesASecondMachineBeforeAdoptingALead) {
+  std::vector<std::string> names = {"keeper-a", "keeper-b", "keeper-c", "keeper-d", "keeper-e", "keeper-f"};
+  for (const std::string& name : names) machine_labels[name] = "coordinator-0";
+  start_nodes(names);
+  names.emplace_back("coordinator-0");
+  for (const std::string& name : names) get_host_clock(name).set_rate(3.6e9);
+  simulator.run_for(1us);
+  for (const std::string& name : names) {
+    get_host_clock(name).set_rate(1);
+    clocks.erase(name);
+  }
+  for (int restart_index = 0; restart_index < 20; ++restart_index) {
+    stop_node("keeper-0");
+    start_nodes({"keeper-0"});
+    ASSERT_LT(measure_error_ms(), 251) << "restart_index=" << restart_index;
+  }
+}
+
+// See journal/bugs/starting-node-adopts-jumped-clock.md.
+TEST_F(SharedMachineTest, KnownIssueStartingMachineIgnoresTheJumpOfTheOnlyRunningOne) {
+  jump_clocks(0, 1h);
+  simulator.run_for(5s);
+  stop_machine(1);
+  stop_machine(2);
+  start_processes(list_nodes({1}));
+  simulator.run_for(10s);
+  start_processes(list_nodes({2}));
+  simulator.run_for(1min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_ms(), 1000), "measure_error_ms");
+}
+
 struct WallStepTest : SynchronizedClockTest, testing::WithParamInterface<std::tuple<std::string, int>> {
   WallStepTest() { get_host_clock(stepped_node).step_wall_time(std::chrono::hours(std::get<1>(GetParam()))); }
 
