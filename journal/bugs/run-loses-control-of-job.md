@@ -27,8 +27,8 @@ behind delays the finish by up to `--kill-after`.
 
 ## If both are killed
 
-The two pipes covered only the command's first group and the one that it may create. `run` now lists the job's groups in `/proc`, and gives each a pipe whose two ends both signal it. An unread message in a socket
-that `run` shares with the watchdog holds them, so the kernel fires when the second of the two dies, and the job inherits nothing more. A first idea, pipes that only the watchdog holds, would have killed those groups
+The two pipes covered only the command's first group and the one that it may create. `run` now lists the job's groups in `/proc`, and gives each a pipe whose two ends both signal it. `run` holds them,
+and [sends them to the watchdog](run-exhausts-descriptors-in-flight.md), so the kernel fires when the second of the two dies, and the job inherits nothing more. A first idea, pipes that only the watchdog holds, would have killed those groups
 without their delay when the watchdog alone died. The scans start after 50 ms and slow down to one a second, or to 0.5% of a core if that is rarer. Each group costs `run` two descriptors, up to 126 groups.
 
 **Open.** A group that is newer than the last scan survives. Without privileges, the kernel has no way to tie an unknown process to its dead ancestors that leaves the job as it is:

@@ -50,14 +50,30 @@ void GroupKillPipes::set_groups(const std::set<pid_t>& group_ids) {
     for (const pid_t group_id : added_ids) disarm_and_close(pipes_.extract(group_id).mapped());
     return;
   }
-  char byte = 0;
-  if (std::exchange(has_message_, true)) ::recv(sockets_[1], &byte, 1, 0);  // This closes the previous descriptors.
   for (const pid_t group_id : added_ids) {
     for (const int descriptor : pipes_.at(group_id)) {
       ::fcntl(descriptor, F_SETOWN, -group_id);
       ::fcntl(descriptor, F_SETSIG, SIGKILL);
       ::fcntl(descriptor, F_SETFL, O_ASYNC);
     }
+  }
+}
+
+void GroupKillPipes::receive_pipes() {
+  char byte = 0;
+  while (::recv(sockets_[1], &byte, 1, MSG_PEEK) == 1) {
+    // Each message has all armed pipes. Closing the previous descriptors first keeps their count below the sender's.
+    for (const int descriptor : std::exchange(received_descriptors_, {})) ::close(descriptor);
+    alignas(cmsghdr) std::array<char, CMSG_SPACE(kMaxGroupCount * sizeof(Pipe))> control{};
+    iovec content{&byte, 1};
+    msghdr message{
+        .msg_iov = &content, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+    if (::recvmsg(sockets_[1], &message, MSG_CMSG_CLOEXEC) != 1) return;
+    cmsghdr header{};
+    std::memcpy(&header, control.data(), sizeof(header));
+    if (header.cmsg_len <= CMSG_LEN(0)) continue;
+    received_descriptors_.resize((header.cmsg_len - CMSG_LEN(0)) / sizeof(int));
+    std::memcpy(received_descriptors_.data(), &control[CMSG_LEN(0)], received_descriptors_.size() * sizeof(int));
   }
 }
 

@@ -121,15 +121,16 @@ void disarm_kill_pipes(const KillPipes& kill_pipes) {
   for (const int descriptor : kill_pipes) ::fcntl(descriptor, F_SETFL, 0);
 }
 
-int wait_for_signal(int signal_descriptor, int socket, std::optional<Duration> timeout) {
-  std::array<pollfd, 2> descriptors = {{{signal_descriptor, POLLIN, 0}, {socket, POLLIN, 0}}};
+int wait_for_signal(int signal_descriptor, int socket, std::optional<Duration> timeout, int second_socket) {
+  std::array<pollfd, 3> descriptors = {
+      {{signal_descriptor, POLLIN, 0}, {socket, POLLIN, 0}, {second_socket, POLLIN, 0}}};
   ::poll(descriptors.data(), descriptors.size(),
          timeout ? static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(*timeout).count()) : -1);
   signalfd_siginfo details{};
   return ::read(signal_descriptor, &details, sizeof(details)) > 0 ? static_cast<int>(details.ssi_signo) : 0;
 }
 
-void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes) {
+void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes, GroupKillPipes& group_pipes) {
   sigset_t signals;
   sigset_t command_mask;
   ::sigfillset(&signals);
@@ -146,6 +147,7 @@ void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_p
   send_report(socket, report);
   std::optional<Result<KeepAlive>> renewals;
   while (reap_children(socket, report)) {
+    group_pipes.receive_pipes();
     if (!renewals && is_closed(socket)) {
       tree->begin_termination();
       renewals = options.keep_lease(generation);
@@ -153,7 +155,8 @@ void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_p
     }
     tree->kill_overdue_members();
     wait_for_signal(signal_descriptor, renewals ? -1 : socket,
-                    tree->is_terminating() ? std::optional(kJobPollInterval) : std::nullopt);
+                    tree->is_terminating() ? std::optional(kJobPollInterval) : std::nullopt,
+                    group_pipes.get_receiving_socket());
   }
   ::_exit(0);
 }

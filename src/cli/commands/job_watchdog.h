@@ -14,6 +14,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/commands/group_kill_pipes.h"
 #include "storylog/client.h"
 
 namespace storylog::cli {
@@ -41,12 +42,13 @@ using KillPipes = std::array<int, 2>;
 void disarm_kill_pipes(const KillPipes& kill_pipes);
 
 // Requires a newly forked process that has had no other thread.
-[[noreturn]] void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes);
+[[noreturn]] void run_watchdog(const JobOptions& options, int socket, const KillPipes& kill_pipes,
+                               GroupKillPipes& group_pipes);
 
 // For a process that waits for a job to end.
 constexpr Duration kJobPollInterval = std::chrono::milliseconds(50);
 
-// Returns the next signal of a signalfd, or 0. Waits until there is one, `socket` is readable, or `timeout` has passed.
-int wait_for_signal(int signal_descriptor, int socket, std::optional<Duration> timeout);
+// Returns the next signal of a signalfd, or 0. Waits until there is one, a socket is readable, or `timeout` has passed.
+int wait_for_signal(int signal_descriptor, int socket, std::optional<Duration> timeout, int second_socket = -1);
 
 }  // namespace storylog::cli

@@ -75,7 +75,7 @@ Result<void> SupervisedCommand::start_watchdog(const JobOptions& options) {
   kill_pipes_ = {pipes[0][0], pipes[1][0]};
   if (watchdog_id_ == 0) {
     ::close(sockets[0]);
-    run_watchdog(options, sockets[1], kill_pipes_);
+    run_watchdog(options, sockets[1], kill_pipes_, group_pipes_);
   }
   ::close(sockets[1]);
   group_id_ = watchdog_id_;

@@ -214,6 +214,21 @@ def test_detached_process_ends_if_run_and_its_watchdog_are_killed(start_job, wra
     wait_until(lambda: read_state(worker_id) == "Z")
 
 
+def test_group_pipes_do_not_stay_in_flight(start_job):
+    """The kernel limits the unread descriptors in the sockets of all of a user's programs together."""
+    job, worker_id = start_job(WRAPPERS["daemon"])
+    wait_for_group_pipe(job)
+
+    def count_unread_descriptors(path):
+        with contextlib.suppress(FileNotFoundError):
+            return sum(int(line.split()[1]) for line in path.read_text().splitlines() if line.startswith("scm_fds:"))
+        return 0
+
+    wait_until(lambda: sum(map(count_unread_descriptors, Path(f"/proc/{job.pid}/fdinfo").iterdir())) == 0)
+    kill_run_and_watchdog(job)
+    wait_until(lambda: read_state(worker_id) == "Z")
+
+
 @pytest.mark.parametrize("victim", ["run", "watchdog"])
 def test_detached_process_gets_time_to_exit_if_only_one_of_them_is_killed(start_job, exit_path, victim):
     job, _ = start_job(WRAPPERS["daemon"])
