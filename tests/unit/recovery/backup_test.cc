@@ -9,6 +9,7 @@
 #include "backup_fixture.h"
 #include "recovery/backup/backup_restore.h"
 #include "recovery/backup/object_transfer.h"
+#include "recovery/replaced_time.h"
 #include "runtime/linux/linux_runtime.h"
 #include "support/rewritten_objects.h"
 #include "support/temporary_directory.h"
@@ -635,6 +636,28 @@ TEST_F(BackupRestoreTest, RecoveryResumesAboveTheTimeOfEachReplacedArchive) {
     EXPECT_GT(restored.get_saved_time().time, make_time(5000));
     EXPECT_EQ(restored.find_record<UnknownTimeRecord>(kUnknownTimeKey).value().ranges.at(0).start, make_time(97));
   }
+}
+
+TEST_F(BackupTest, ReplacedTimeSkipsAnUnreadableObjectButNotAnOutage) {
+  const ClusterId cluster{1};
+  store_snapshot({0, {1000}}, 5000);
+  image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(6000)});
+  const Result<ObjectInfo> newest =
+      write_mirror_object(store_, {.position = {0, {1001}}, .values = image_.get_values()});
+  bool is_outage = false;
+  archive_.before_request = [&](std::string_view method, const std::string& /*key*/) -> Result<void> {
+    is_outage = is_outage || method == "read";
+    if (is_outage && method != "put") return Error{ErrorCode::kUnavailable, "outage"};
+    return {};
+  };
+  EXPECT_FALSE(record_replaced_time(archive_, cluster, {}));
+
+  archive_.before_request = [&](std::string_view /*method*/, const std::string& key) -> Result<void> {
+    if (key == newest->key) return Error{ErrorCode::kUnavailable, "Input/output error"};
+    return {};
+  };
+  ASSERT_TRUE(record_replaced_time(archive_, cluster, {}));
+  EXPECT_EQ(*find_replaced_time(archive_, cluster), make_time(5000));
 }
 
 TEST_F(BackupRestoreTest, ArchiveOfANewDeploymentIsReplacedOnRequest) {
