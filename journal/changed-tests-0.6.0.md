@@ -71,6 +71,7 @@ A model that wrote none of the next changes has read them.
 | `test_a_file_of_refused_events_that_is_not_private_gets_no_payload` | It waits for the second event's result before the flush | As strict about the files, and it now requires that event's success. It no longer shows that a flush which raises has waited for later events, which a spool does not promise on a slow cluster |
 | `test_released_cluster_opens_whole_and_moves_to_the_archive` | The timestamp shows that an event is new, instead of `duplicate` | As strict. A false duplicate would have a timestamp below the end of the complete replay before it |
 | `test_acceptance_does_not_apply_to_a_later_loss_of_earlier_claims` | It delays the mergers' work until the partitions are reopened | The assertions and faults are the same. **Its first version kept the race,** and the reader [changed the setting](bugs/acceptance-test-races-with-upload.md) |
+| [The simulated operator's removal of a lost node](bugs/simulated-operator-removes-unregistered-node.md) | It starts once etcd has the node's record | As strict for a node that has a record when it is lost: the removal starts in the same step, with the same random draws and timeout, and `NOT_FOUND` is still no success. The old rule could not be met for a node that never registers. **One gap:** `is_replacing_node` is false until the record appears, so the timeout does not cover a removal whose record appears only after that wait has ended. Judged by reading |
 | [CI's phases](ci-phases.md#one-disk-for-sixteen-clusters) | The Python tests run beside no other tests, with their data on tmpfs | No test's limits, faults or assertions change, and no phase is dropped. **The environment is milder:** accidental stalls of the disk were a fault, and the failures that they caused were not shown to be the tests' |
 
 ## Arguments
