@@ -49,10 +49,11 @@ struct ClaimPartsTest : ClaimListingTest {
   }
 
   // Joins the parts, and records their largest size and the largest charge.
-  ClaimListResult list_in_parts(const ClaimListOptions& options = {}) {
+  ClaimListResult list_in_parts(const ClaimListOptions& options = {},
+                                std::optional<std::vector<std::string>> claim_ids = std::nullopt) {
     std::optional<ClaimListResult> part;
     ClaimListing listing(
-        second, kStory, std::nullopt, options, [&](ClaimListResult result) { part = std::move(result); },
+        second, kStory, std::move(claim_ids), options, [&](ClaimListResult result) { part = std::move(result); },
         ClaimListing::Mode::kInParts);
     for (ClaimList list;; listing.read_next_part()) {
       simulator.run_until([&] { return part.has_value(); });
@@ -89,6 +90,28 @@ TEST_F(ClaimPartsTest, PartsEqualTheWholeListAndCountTowardsTheBudget) {
   EXPECT_FALSE(page->complete);
   EXPECT_TRUE(list_in_parts({.limit = 3, .after = "many-596"})->complete);
   EXPECT_EQ(charged_bytes.exchange(0), ReadBudget::kCapacityBytes);
+}
+
+TEST_F(ClaimPartsTest, OutageOfTheMergersCostsOneTimeoutForAllParts) {
+  constexpr size_t kHeldCount = 1000;
+  constexpr Duration kTimeout = 2s;
+  std::vector<std::string> claim_ids;
+  while (claim_ids.size() < kHeldCount)
+    add_claim(claim_ids.emplace_back(fmt::format("running-{:04}", claim_ids.size())), 10min);
+  simulator.run_for(10s);  // The keepers trim the takes.
+  for (const char* name : {"merger-0", "merger-1"}) {
+    Host& host = cluster.get_host(name);
+    host.machine.cut_power();
+    host.restart_time = Timestamp::max();
+  }
+  const Timestamp start_time = simulator.get_time();
+  const ClaimListResult list = list_in_parts({.timeout = kTimeout}, claim_ids);
+  EXPECT_LT(simulator.get_time() - start_time, 2 * kTimeout);
+  ASSERT_TRUE(list) << list.error().message;
+  EXPECT_FALSE(list->complete);
+  ASSERT_EQ(list->size(), kHeldCount);
+  for (const ClaimStatus& status : *list) EXPECT_EQ(status.complete, status.payload.has_value()) << status.operation_id;
+  EXPECT_FALSE(list->back().complete);
 }
 
 TEST_F(ClaimListingTest, SelectsByStateBeforeAndAfterASplit) {

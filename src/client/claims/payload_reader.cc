@@ -39,6 +39,7 @@ void PayloadReader::cache_payload(const EventKey& key, const std::optional<std::
 void PayloadReader::read_payloads(Duration timeout, Task on_done) {
   if (missing_payloads_.empty()) return on_done();
   on_done_ = std::move(on_done);
+  if (has_failed_read_) return cancel_read();
   std::vector<std::string> operation_ids;
   Timestamp start = Timestamp::max();
   Timestamp end;
@@ -77,6 +78,7 @@ void PayloadReader::finish_read(const Result<std::vector<LostRange>>& lost_range
     if (is_result || !lost_ranges || std::ranges::any_of(*lost_ranges, contains_event))
       destination.status->complete = false;
   }
+  has_failed_read_ = !lost_ranges;
   missing_payloads_.clear();
   reader_.reset();
   std::exchange(on_done_, {})();

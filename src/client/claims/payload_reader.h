@@ -24,7 +24,8 @@ class PayloadReader {
   // `status` is that of `record`, and stays valid until read_payloads has ended. The events before `expired_through`
   // are not read.
   void add_status(ClaimStatus& status, const ClaimRecord& record, Timestamp expired_through);
-  // Never fails. `on_done` may run inside the call, and may destroy this object.
+  // Never fails. `on_done` may run inside the call, and may destroy this object. After a failed read, later calls
+  // do not read, so that an outage costs a listing in parts only one `timeout`.
   void read_payloads(Duration timeout, Task on_done);
   // Ends a pending read_payloads call as if its read had failed.
   void cancel_read();
@@ -48,6 +49,7 @@ class PayloadReader {
   std::multimap<EventKey, Destination> missing_payloads_;
   std::unique_ptr<ClaimEventReader> reader_;
   Task on_done_;
+  bool has_failed_read_ = false;
 };
 
 }  // namespace storylog::client
