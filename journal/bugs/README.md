@@ -27,6 +27,7 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [paused-id-owner-slows-hot-story](paused-id-owner-slows-hot-story.md): A paused id owner slows the hot story for the whole pause
 - [security-limits](security-limits.md): The documented security limits
 - [undecidable-storage-faults](undecidable-storage-faults.md): Limits of storage and restores that stay open
+- [starting-node-adopts-jumped-clock](starting-node-adopts-jumped-clock.md): A starting node adopts one machine's jumped clock
 
 ## Expiry and id reuse
 
@@ -68,6 +69,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [claim-calls-block-other-chronicles](claim-calls-block-other-chronicles.md): One chronicle's claim calls block a partition's claims, and kept-alive leases expire
 - [claim-calls-starve-under-quota](claim-calls-starve-under-quota.md): Claim calls starve beside a throttled writer (part of B77)
 - [claim-listing-exhausts-coordinator](claim-listing-exhausts-coordinator.md): One HTTP listing of claims exhausts a coordinator (part of B74)
+- [claim-listing-repeats-timeout](claim-listing-repeats-timeout.md): An HTTP listing of claims waits for its timeout once for each part
 - [claim-suspicions](claim-suspicions.md): Suspected bugs of claims and `storylog run`
 - [claim-two-results](claim-two-results.md): Two owners and two results when a claim's events expire
 - [claim-without-first-steps](claim-without-first-steps.md): A claim without its first 17 steps was won again although later ones survived
@@ -111,6 +113,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded
 - [run-cannot-end-stopped-command](run-cannot-end-stopped-command.md): A signal to `storylog run` does not end a stopped command
+- [run-exhausts-descriptors-in-flight](run-exhausts-descriptors-in-flight.md): `run` keeps the user's other programs from passing descriptors
 - [run-loses-control-of-job](run-loses-control-of-job.md): `storylog run` cannot stop a job that leaves its process group, or kills it without a delay
 - [run-owner-and-credentials](run-owner-and-credentials.md): Two `storylog run` processes share an owner, and a command gets no credentials
 - [shorter-retention-ends-lease](shorter-retention-ends-lease.md): A shorter retention ends a running lease and its fence
@@ -443,6 +446,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 
 - [accept-jump-on-last-machine](accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [cold-start-by-a-minority](cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
+- [cold-start-follows-keepers-clocks](cold-start-follows-keepers-clocks.md): A cold start followed the keepers' wall clocks
 - [deadlines-after-clock-step](deadlines-after-clock-step.md): After a step of the cluster time, a connected client's claim calls and appends fail
 - [delayed-first-clock-sample](delayed-first-clock-sample.md): A coordinator's delayed first sample shifted the cluster time
 - [denied-member-list](denied-member-list.md): `status` was never healthy if etcd denied the list of its members
@@ -513,10 +517,12 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
 - [raw-status-hides-valid-lines](raw-status-hides-valid-lines.md): `format=raw` gave a status that shippers drop for a batch with valid lines
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
+- [replace-fails-on-unreadable-metadata](replace-fails-on-unreadable-metadata.md): One unreadable metadata object fails `backup restore --replace`
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [revocation-evicts-other-tokens](revocation-evicts-other-tokens.md): Any revocation made nodes forget the other idle tokens
 - [revocation-test-assumes-a-gap](revocation-test-assumes-a-gap.md): The test of a lost revocation assumed a gap that it had not made
+- [simulated-fault-outlasts-its-wait](simulated-fault-outlasts-its-wait.md): A simulated fault lasted longer than the wait for its end
 - [simulated-operator-omits-accept-jump](simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulated-operator-removes-unregistered-node](simulated-operator-removes-unregistered-node.md): The simulated operator waited for the removal of a node that never registered
 - [simulation-cpu-limit](simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
