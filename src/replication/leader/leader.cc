@@ -15,6 +15,14 @@ constexpr Duration kLowReserveEntryGap = 500ms;
 constexpr Duration kMinSlowDuration = 1s;
 constexpr Duration kMinReportedSlowDuration = 3s;
 
+// Returns whether the oldest committed entry that `follower` lacks was older than follower_timeout at its last
+// acknowledgement. The current time is not used, so that the result cannot change between two calls in one task.
+bool has_commit_backlog(const ReplicaState& state, const FollowerStream& follower) {
+  if (follower.get_synced_index() >= state.applied_index) return false;
+  const std::optional<Timestamp> entry_clock = state.store.find_clock(follower.get_synced_index() + 1);
+  return !entry_clock || follower.get_status().cluster_time > *entry_clock + state.context.options.follower_timeout;
+}
+
 }  // namespace
 
 Leader::Leader(ReplicaState& state, EpochRecord epoch, const std::vector<LogEntry>& carried_entries)
@@ -194,6 +202,8 @@ const EpochMember* Leader::find_removable_follower() const {
   for (size_t index = 0; index < followers_.size(); ++index) {
     const FollowerStream& follower = *followers_[index];
     const FollowerStream& other = *followers_[1 - index];
+    // In this epoch every commit would wait for the backlog, whereas a new epoch leaves it to the catch-up.
+    if (has_commit_backlog(state_, other)) continue;
     if ((follower.has_failed() || &follower == excluded_follower_) && !follower.has_restarted() &&
         &other != excluded_follower_ && !other.has_failed() && other.get_status().durable_index >= epoch_.base_index)
       return &follower.get_member();

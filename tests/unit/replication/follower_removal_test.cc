@@ -99,6 +99,39 @@ TEST_F(FollowerRemovalTest, FollowerDoesNotCountWhileItsRemovalMayCommit) {
 
 TEST_F(FollowerRemovalTest, WaitsForTheOtherFollowersSync) { expect_removal_to_wait_for(1); }
 
+// Keeper 1 needs many seconds to receive entries that keepers 0 and 2 have committed.
+struct BacklogRemovalTest : FollowerRemovalTest {
+  void create_backlog(size_t bytes_per_second, Duration duration) {
+    simulator_.get_network().set_link_faults(get_name(1), {.bytes_per_second = 2'500'000});
+    get_keeper(0).set_padding_bytes_per_second(bytes_per_second);
+    simulator_.run_for(duration);
+    get_keeper(0).set_padding_bytes_per_second(0);
+    simulator_.run_for(100ms);
+  }
+};
+
+TEST_F(BacklogRemovalTest, CommitsDoNotWaitForTheBacklogAfterAFailure) {
+  create_backlog(20'000'000, 4s);
+  get_machine(2).cut_power();
+  EXPECT_LT(measure_freeze(40s) / 1ms, 8000);
+}
+
+TEST_F(BacklogRemovalTest, CommitsDoNotWaitForTheBacklogAfterAnExclusion) {
+  create_backlog(20'000'000, 1500ms);
+  get_keeper(2).get_service().prepare_shutdown([] {});
+  ASSERT_TRUE(wait_until_excluded());
+  EXPECT_LT(measure_freeze(20s) / 1ms, 8000);
+}
+
+TEST_F(FollowerRemovalTest, KeepsTheEpochIfTheOtherFollowerIsSlightlyBehind) {
+  const Epoch epoch = get_record().last_claimed_epoch;
+  get_machine(1).get_disk().get_faults().job_latency = {40ms, 50ms};
+  simulator_.run_for(2s);
+  get_machine(2).cut_power();
+  ASSERT_TRUE(wait_until_removed());
+  EXPECT_EQ(get_record().last_claimed_epoch, epoch);
+}
+
 TEST_F(FollowerRemovalTest, SurvivesAConcurrentChangeByTheBalancer) {
   simulator_.get_metadata().get_faults().transaction_delay = 300ms;
   get_machine(2).cut_power();
