@@ -121,3 +121,7 @@ A tester who wrote none of these changes read each altered or deleted line of `t
 | [`latest` at a rehearsal's site](bugs/latest-with-several-lineages.md), [a removed merger](bugs/node-misses-accepted-loss.md#what-remains), [an older copy of a spool](bugs/outdated-spool-header.md#what-remains-and-why) | Agreed. Each has two histories with the same input |
 | [A spool after a reboot](bugs/outdated-spool-header.md#what-remains-and-why), [a new process group](bugs/run-loses-control-of-job.md#if-both-are-killed), [a stolen CPU](bugs/stolen-time-delays-failover.md) | Agreed as trade-offs. Each names a fix and its cost |
 | [The security limits](bugs/security-limits.md) | Agreed. The brief requires the original timestamp for any retry, and a conflict must differ from a duplicate |
+
+**The simulation's [wait for its faults](bugs/simulated-fault-outlasts-its-wait.md) is as strict: agreed.** It waits only for the injector's own timers, and no limit of a recovery has changed.
+
+`OnlyADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart` became an expected failure when its [fix was undone](bugs/lease-runs-while-renewal-waits.md). Its live owner must still keep the lease. That change has had no second reader.

@@ -517,6 +517,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
 - [raw-status-hides-valid-lines](raw-status-hides-valid-lines.md): `format=raw` gave a status that shippers drop for a batch with valid lines
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
+- [removal-waits-for-backlog](removal-waits-for-backlog.md): A follower's removal stopped appends until the other follower had its whole backlog
 - [replace-fails-on-unreadable-metadata](replace-fails-on-unreadable-metadata.md): One unreadable metadata object fails `backup restore --replace`
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
