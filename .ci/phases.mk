@@ -14,7 +14,7 @@ ci-tools build-tests: configure
 # Without the tools and the portable build, the tests of S3, the peer benchmarks and the packages would be skipped.
 build-portable: ci-tools
 build-previous-release: build-portable
-test-cpp: build-tests
+test-cpp: build-tests ci-tools
 test-python test-extras build-address lint: test-cpp build-previous-release
 build-thread: build-address
 test-simulation fuzz test-cpp-sanitized: test-python test-extras build-address
