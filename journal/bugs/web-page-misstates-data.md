@@ -14,8 +14,10 @@
 | Elapsed time began at the range's start | It counted from the first loaded event | It counts from the run's first event |
 | A filter after "Older" found nothing | The page's `end` stayed | A filter starts at the newest events |
 | NaN steps were a solid line | They were skipped | They interrupt the line, except among means |
+| 0.99999991 and 0.99999997 both read "1" | Six digits | Values of a column that would read the same get all digits |
+| U+202E reversed its cell, and a run id of 128 characters widened the page | The text was shown as it was, and the legend did not wrap | The two direction overrides are shown as escapes, and the legend wraps |
+| A story named `..` hid all claims of its chronicle | A browser cannot request that name, which ended the loop over the stories | The others are loaded, with the note that the claims are incomplete |
 
 **What remains.** The sign of an overflowed sum of mixed signs is guessed from its extremes.
-Cosmetic: two values that agree in six digits read the same, a run id of 128 characters widens the page, U+202E reverses its cell, and a story named `..` hides its chronicle's claims.
 
-**Tests.** Eight in `tests/integration/http_api/test_web_page.py`, from `test_huge_values_are_drawn` on.
+**Tests.** Ten in `tests/integration/http_api/test_web_page.py`, from `test_huge_values_are_drawn` on.

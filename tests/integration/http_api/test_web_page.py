@@ -350,3 +350,25 @@ def test_page_loads_only_its_own_files(browser, api):
     assert f"{api.url}/ui/chart.min.js" in urls and all(url.startswith(f"{api.url}/") for url in urls)
     assert "default-src 'self'" in api.send_request("/ui").headers["Content-Security-Policy"]
     api.send_request("/ui/missing.js", expected_status=404)
+
+
+def test_different_values_of_a_column_read_differently(browser, api):
+    scores = {"a": 0.99999991, "b": 0.99999997, "c": 0.123456789, "d": 0.123456789}
+    append_events(api, "ui-digits", [make_probe(run, score=score) for run, score in scores.items()])
+    open_complete_view(browser, api, chronicle="ui-digits", story="story", sort="run_id")
+    assert browser.read_column("score") == ["0.99999991", "0.99999997", "0.123457", "0.123457"]
+
+
+def test_unusual_names_keep_the_layout_and_the_other_claims(browser, api):
+    runs = ["W" * 128, "x\u202eabc"]
+    for story in ("story", "%2E%2E"):
+        api.send_request(
+            make_story_url("ui-names", "events", story), encode_lines([make_probe(run, loss=1) for run in runs])
+        )
+    api.send_request(make_story_url("ui-names", "claims"), {"operation_id": runs[0], "owner": "agent"})
+    open_complete_view(browser, api, chronicle="ui-names", view="runs", sort="story")
+    assert browser.read_column("Story") == ["..", "..", "story", "story"]
+    assert browser.read_column("Claim") == ["", "", "held", ""]
+    assert "The claims are incomplete" in "".join(browser.read_texts(".note"))
+    assert browser.read_column("Run")[2:] == [runs[0], "x\\u202eabc"]
+    assert browser.run_script("return document.documentElement.scrollWidth <= document.documentElement.clientWidth")

@@ -21,9 +21,11 @@ export function encodeParameters(parameters) {
   return new URLSearchParams(pairs).toString();
 }
 
+/** A browser resolves these segments even if they are percent-encoded, and would read another source. */
+export const canRequestName = (name) => name !== "." && name !== "..";
+
 function encodeName(name) {
-  // A browser resolves these segments even if they are percent-encoded, and would read another source.
-  if (name === "." || name === "..") throw new Error(`A browser cannot request the name "${name}".`);
+  if (!canRequestName(name)) throw new Error(`A browser cannot request the name "${name}".`);
   return encodeURIComponent(name);
 }
 

@@ -1,12 +1,13 @@
 // Builds the page's elements. Users' text reaches the document only as text nodes and plain properties.
 
-import { formatTime } from "./format.js";
+import { escapeDirectionOverrides, formatTime } from "./format.js";
 import { changeState } from "./location.js";
 
 /** Null children are omitted. */
 export function createElement(tag, properties, ...children) {
   const element = Object.assign(document.createElement(tag), properties);
-  element.append(...children.filter((child) => child !== null));
+  const escapeChild = (child) => (typeof child === "string" ? escapeDirectionOverrides(child) : child);
+  element.append(...children.filter((child) => child !== null).map(escapeChild));
   return element;
 }
 

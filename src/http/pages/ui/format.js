@@ -13,6 +13,17 @@ export function formatNumber(number) {
     : String(Number(number.toPrecision(6)));
 }
 
+/** Returns a function that formats one of `numbers`, with all digits if it would read like a different one. */
+export function createNumberFormatter(numbers) {
+  const counts = new Map();
+  for (const text of [...new Set(numbers)].map(formatNumber)) counts.set(text, (counts.get(text) ?? 0) + 1);
+  return (number) => (counts.get(formatNumber(number)) > 1 ? String(number) : formatNumber(number));
+}
+
+/** Replaces the characters that override the direction of the following text with their JSON escapes. */
+export const escapeDirectionOverrides = (text) =>
+  text.replace(/[\u202d\u202e]/g, (character) => `\\u${character.charCodeAt(0).toString(16)}`);
+
 /** The order of the texts' UTF-8 bytes, in which the servers sort. */
 export function compareCodePoints(left, right) {
   let index = 0;

@@ -1,6 +1,6 @@
 // The table of runs, below the charts of those that are compared.
 
-import { fetchExpiry, fetchObject, fetchRange, makeSourcePath } from "./api.js";
+import { canRequestName, fetchExpiry, fetchObject, fetchRange, makeSourcePath } from "./api.js";
 import { MAX_COMPARED_COUNT, RunCharts, createSwatch } from "./charts.js";
 import {
   createBadge,
@@ -12,7 +12,7 @@ import {
   createSelect,
   createVerdict,
 } from "./elements.js";
-import { compareCodePoints, formatCount, formatNumber, formatTime } from "./format.js";
+import { compareCodePoints, createNumberFormatter, formatCount, formatTime } from "./format.js";
 import { changeState, getStoryName, makeUrl, readState } from "./location.js";
 import { discoverMetrics } from "./metrics.js";
 import { createPagedTable, filterItems, parseSort, sortItems } from "./sorted_table.js";
@@ -77,8 +77,9 @@ async function loadClaims(runs, chronicle, signal) {
   const storyNames = [...new Set(runs.map((run) => run.storyName))];
   if (storyNames.length > MAX_CLAIM_STORY_COUNT) return `Claims are shown for up to ${MAX_CLAIM_STORY_COUNT} stories.`;
   const runsByKey = new Map(runs.map((run) => [run.key, run]));
-  let isComplete = true;
-  for (const story of storyNames) {
+  const requestedNames = storyNames.filter(canRequestName);
+  let isComplete = requestedNames.length === storyNames.length;
+  for (const story of requestedNames) {
     const listing = await fetchObject(`${makeSourcePath({ chronicle, story })}/claims`, {}, signal);
     isComplete &&= listing.complete;
     for (const claim of listing.items) {
@@ -105,13 +106,19 @@ function createSelector(run, comparedRuns) {
   return createElement("span", {}, checkbox, index < 0 ? null : createSwatch(index));
 }
 
-function listColumns(view, fields, statistic) {
+function makeFieldColumn(runs, path, statistic) {
+  const getValue = (run) => getFieldValue(run.fields[path], statistic);
+  const formatValue = createNumberFormatter(runs.map(getValue).filter((value) => value !== null));
+  const render = (number) => createElement("span", { title: number }, formatValue(number));
+  return { title: path, key: FIELD_KEY_PREFIX + path, getValue, render, className: "number" };
+}
+
+function listColumns(view, runs, fields, statistic) {
   const { chronicle, story } = view.source;
   const renderName = (name, run) =>
     createLink(makeUrl({ chronicle, story: run.storyName, view: "events", run: run.run_id ?? "" }), name);
   const renderClaim = (state, { claim }) =>
     createBadge(state, `${claim.operation_id}: generation ${claim.generation}, owner ${claim.owner ?? "none"}`);
-  const renderNumber = (number) => createElement("span", { title: number }, formatNumber(number));
   const makeTimeColumn = (title, key) => ({
     title,
     key,
@@ -123,13 +130,7 @@ function listColumns(view, fields, statistic) {
     { title: "Run", key: "run_id", getValue: (run) => run.name, render: renderName, className: "name" },
     ...(story === null ? [{ title: "Story", key: "story", getValue: (run) => run.storyName, className: "name" }] : []),
     { title: "Claim", key: "claim", getValue: (run) => run.claim?.state ?? null, render: renderClaim },
-    ...fields.map((path) => ({
-      title: path,
-      key: FIELD_KEY_PREFIX + path,
-      getValue: (run) => getFieldValue(run.fields[path], statistic),
-      render: renderNumber,
-      className: "number",
-    })),
+    ...fields.map((path) => makeFieldColumn(runs, path, statistic)),
     { title: "Events", key: "count", getValue: (run) => run.count, render: formatCount, className: "number" },
     makeTimeColumn("First event (UTC)", "first_timestamp"),
     makeTimeColumn("Last event (UTC)", "last_timestamp"),
@@ -196,10 +197,12 @@ export async function showRuns(view) {
     table,
   );
 
+  const columnsByStatistic = {};
   view.onChange = (state) => {
     if (isTruncated && getServerOrder(state, fields) !== order) return view.reload();
     const sort = state.get("sort") ?? DEFAULT_SORT;
-    const columns = listColumns(view, fields, getStatistic(state));
+    const statistic = getStatistic(state);
+    const columns = (columnsByStatistic[statistic] ??= listColumns(view, runs, fields, statistic));
     const sortedRuns = sortItems(
       filterItems(runs, (run) => run.label, state.get("filter")),
       columns,
