@@ -501,6 +501,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [late-now-uses-up-wait](late-now-uses-up-wait.md): A replay to `now` was incomplete if `now` took long to resolve
 - [later-lines-overtake-timeout](later-lines-overtake-timeout.md): After a timeout, `append --file` stored a run's later lines first
 - [long-corrupt-gzip-member](long-corrupt-gzip-member.md): A corrupt gzip member above 6 MiB stored altered events
+- [manual-contradictions](manual-contradictions.md): Pages of the manual contradicted each other
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply could exceed 64 KiB
