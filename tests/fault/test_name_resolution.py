@@ -49,6 +49,18 @@ class AccessDeniedHandler(http.server.BaseHTTPRequestHandler):
         self.wfile.write(body)
 
 
+class ServiceUnavailableHandler(http.server.BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"  # The connection stays open for the next attempt.
+
+    def do_GET(self):
+        body = f"<Error><Code>{self.server.error_code}</Code></Error>".encode()
+        self.server.request_count += 1
+        self.send_response(503)
+        self.send_header("Content-Length", len(body))
+        self.end_headers()
+        self.wfile.write(body)
+
+
 class TlsHandshakeHandler(socketserver.BaseRequestHandler):
     def handle(self):
         with contextlib.suppress(OSError):
@@ -199,3 +211,16 @@ def test_s3_request_uses_second_address_when_first_drops_packets(network, tmp_pa
     ):
         assert "status=403" in replay_archive(tmp_path).stdout
         assert has_dropped_packet()
+
+
+@pytest.mark.usefixtures("name_server")
+@pytest.mark.parametrize("error_code", ["ServiceUnavailable", "SlowDown"])
+def test_s3_request_uses_second_address_when_first_answers_503(tmp_path, error_code):
+    failing_server = socketserver.ThreadingTCPServer((SILENT_ADDRESS, 9000), ServiceUnavailableHandler)
+    failing_server.error_code, failing_server.request_count = error_code, 0
+    with (
+        serve_in_thread(failing_server),
+        serve_in_thread(socketserver.ThreadingTCPServer((WORKING_ADDRESS, 9000), AccessDeniedHandler)),
+    ):
+        assert "status=403" in replay_archive(tmp_path).stdout
+        assert failing_server.request_count > 0

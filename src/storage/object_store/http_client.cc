@@ -107,7 +107,9 @@ class CurlHttpClient final : public HttpClient {
                   is_last ? remaining_time : std::min(remaining_time / 2, kMaxConnectDuration));
       Result<HttpResponse> response = perform_transfer(handle.get(), request, max_response_bytes, remaining_time);
       if (response) {
-        release_handle(std::move(handle));
+        const bool is_server_failing = response->status >= 500 || response->status == 429;
+        is_server_failing && addresses->size() > 1 ? handle_failure(handle.get(), *addresses, index)
+                                                   : release_handle(std::move(handle));
         return response;
       }
       handle_failure(handle.get(), *addresses, index);

@@ -40,7 +40,8 @@ class HttpClient {
   virtual const std::string& get_authority() const = 0;
 
   // `request` must be idempotent. A failure to obtain a whole response is kUnavailable.
-  // `timeout` limits the time without progress, and is checked once a second.
+  // `timeout` limits the time without progress, and is checked once a second. After such a failure, or a status of
+  // 429 or 5xx, the next request prefers another address of the host.
   virtual Result<HttpResponse> send_request(const HttpRequest& request, uint64_t max_response_bytes,
                                             Duration timeout) = 0;
 };
