@@ -12,6 +12,8 @@ constexpr size_t kMaxQueuedBuildCount = 32;
 constexpr size_t kMaxRunningBuildCount = 16;
 // Of the sources, unless one build exceeds it alone. A build needs up to three times their size in memory.
 constexpr uint64_t kMaxRunningBytes = 160 * kMiB;
+// Of the builds that have overtaken another. These never keep a build from starting, however large it is.
+constexpr uint64_t kMaxOvertakingBytes = 32 * kMiB;
 constexpr size_t kFetchConcurrency = 8;
 
 bool is_valid(const PackPlan& plan) {
@@ -72,10 +74,17 @@ void PackBuilder::enqueue_build(BuildPackRequest request, const Responder<BuildP
 
 // Small builds overtake large ones, which have longer timeouts.
 void PackBuilder::start_builds() {
+  uint64_t overtaking_bytes = 0;
+  for (const Build& build : running_builds_) overtaking_bytes += build.is_overtaking ? build.size_bytes : 0;
   for (auto next = queued_builds_.begin();
        next != queued_builds_.end() && running_builds_.size() < kMaxRunningBuildCount;) {
     const auto build = next++;
-    if (!running_builds_.empty() && running_bytes_ + build->size_bytes > kMaxRunningBytes) continue;
+    const bool fits = running_bytes_ + build->size_bytes <= kMaxRunningBytes;
+    build->is_overtaking = build != queued_builds_.begin();
+    if (build->is_overtaking ? !fits || overtaking_bytes + build->size_bytes > kMaxOvertakingBytes
+                             : !fits && running_bytes_ > overtaking_bytes)
+      continue;
+    if (build->is_overtaking) overtaking_bytes += build->size_bytes;
     running_builds_.splice(running_builds_.end(), queued_builds_, build);
     running_bytes_ += build->size_bytes;
     build->request.plan.is_manifest ? build_manifest(*build) : build_pack(*build);

@@ -18,6 +18,7 @@ class PackBuilder {
     BuildPackRequest request;
     Responder<BuildPackReply> responder;
     uint64_t size_bytes = 0;
+    bool is_overtaking = false;            // It started before an earlier build.
     std::vector<EncodedSegment> segments;  // Indexed like the sources.
     BuildPackReply reply;
     SegmentListPointer kept_segments;  // Those of a permanent pack, for its statistics.

@@ -2,6 +2,7 @@
 
 #include "core/units.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/merger_options.h"
 
 #include <algorithm>
 
@@ -44,7 +45,9 @@ struct PackSize {
   }
 
   bool is_full(const PackRules& rules) const {
-    return size_bytes >= 2 * rules.permanent_bytes || index_bytes >= 2 * kPermanentIndexBytes || is_long(rules) ||
+    const uint64_t max_bytes =
+        2 * std::max(rules.permanent_bytes, rules.is_archive_saturated ? MergerOptions().permanent_pack_bytes : 0);
+    return size_bytes >= max_bytes || index_bytes >= 2 * kPermanentIndexBytes || is_long(rules) ||
            source_count == kMaxSourceCount;
   }
 };

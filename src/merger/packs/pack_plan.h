@@ -17,6 +17,8 @@ struct PackRules {
   Timestamp lookahead_through;
   Timestamp shared_due_through;  // Like `overdue_through`, for the extents in shared objects.
   TimeRange urgent_range;        // The extents of shared objects that overlap it are due at once.
+  // If set, first packs take as many sources as with the default `permanent_bytes` at least, which saves requests.
+  bool is_archive_saturated = false;
 };
 
 // Returns whether an extent must not be a source, because it already is one, or is unreadable.

@@ -11,6 +11,9 @@ namespace storylog {
 namespace {
 
 constexpr std::array<size_t, 2> kSlotCounts = {16, 2};  // By lane.
+constexpr size_t kMaxBacklogTurnCount = 3;              // In a row, while other stories wait.
+constexpr Duration kMaxBurstDuration = 1s;              // A longer wait for a slot shows that the archive is saturated.
+constexpr Duration kMaxBuildQueueDuration = 5min;       // At a builder that finishes other builds.
 constexpr Duration kTickInterval = 200ms;
 constexpr Duration kRetryDelay = 2s;
 constexpr Duration kFailureLifetime = 10s;
@@ -59,7 +62,7 @@ void read_story_record(MetadataStore& metadata, StoryId id, const Callback<std::
 
 PackScheduler::PackScheduler(Tiers& tiers)
     : tiers_(tiers), timer_(tiers.runtime, kTickInterval, [this] {
-        cancel_builds_of_absent_mergers();
+        cancel_stalled_builds();
         start_loads();
         publish_packs();
       }) {
@@ -102,6 +105,8 @@ PackRules PackScheduler::make_rules(const Story& story) const {
                   .retention = story.retention,
                   .shared_due_through = tiers_.clock.get_time() - options.get_shared_extent_age(),
                   .urgent_range = story.urgent_range};
+  rules.is_archive_saturated =
+      story.waiting_since && tiers_.get_monotonic_time() - *story.waiting_since > kMaxBurstDuration;
   if (tiers_.get_monotonic_time() < story.overdue_until) {
     const Duration lookahead = options.get_pack_lookahead();
     rules.overdue_through = story.overdue_through;
@@ -143,7 +148,8 @@ void PackScheduler::enqueue_story(StoryId id, Lane lane) {
   Story& story = stories_.at(id);
   if (tiers_.get_monotonic_time() < story.retry_at || std::exchange(story.is_queued[lane], true)) return;
   ++story.reference_count;
-  queues_[lane].push_back(id);
+  if (lane == kMainLane && !story.waiting_since) story.waiting_since = tiers_.get_monotonic_time();
+  (lane == kMainLane && story.has_backlog ? backlog_queue_ : queues_[lane]).push_back(id);
 }
 
 void PackScheduler::schedule_review(StoryId id, MonotonicTime time) {
@@ -160,14 +166,24 @@ void PackScheduler::release_story(StoryId id) {
   if (--story.reference_count == 0 && story.packs.is_empty()) stories_.erase(id);
 }
 
+std::deque<StoryId>* PackScheduler::select_queue(Lane lane) {
+  std::deque<StoryId>& queue = queues_[lane];
+  if (lane == kMainLane && !backlog_queue_.empty() && (queue.empty() || backlog_turn_count_ < kMaxBacklogTurnCount))
+    return &backlog_queue_;
+  return queue.empty() ? nullptr : &queue;
+}
+
 void PackScheduler::start_loads() {
   if (!tiers_.archive.get_status()) return;
   for (const Lane lane : {kMainLane, kSharedLane}) {
-    if (lane == kSharedLane && (!queues_[kMainLane].empty() || tiers_.get_monotonic_time() < shared_lane_paused_until_))
+    if (lane == kSharedLane && (select_queue(kMainLane) || tiers_.get_monotonic_time() < shared_lane_paused_until_))
       return;
-    while (!queues_[lane].empty() && used_slot_counts_[lane] < kSlotCounts[lane]) {
-      const StoryId id = queues_[lane].front();
-      queues_[lane].pop_front();
+    while (used_slot_counts_[lane] < kSlotCounts[lane]) {
+      std::deque<StoryId>* queue = select_queue(lane);
+      if (queue == nullptr) break;
+      if (lane == kMainLane) backlog_turn_count_ = queue == &backlog_queue_ ? backlog_turn_count_ + 1 : 0;
+      const StoryId id = queue->front();
+      queue->pop_front();
       ++used_slot_counts_[lane];
       load_story(id, lane);
     }
@@ -237,7 +253,12 @@ void PackScheduler::start_builds(const StoryDescriptor& descriptor, const Catalo
   Story& story = stories_.at(id);
   --used_slot_counts_[lane];
   story.is_queued[lane] = false;
-  for (PackPlan& plan : plan_lane(story, record, lane)) {
+  std::vector<PackPlan> plans = plan_lane(story, record, lane);
+  if (lane == kMainLane) {
+    story.has_backlog = plans.size() > kSlotCounts[lane] - used_slot_counts_[lane];
+    if (!story.has_backlog) story.waiting_since.reset();
+  }
+  for (PackPlan& plan : plans) {
     if (used_slot_counts_[lane] == kSlotCounts[lane]) break;
     ++used_slot_counts_[lane];
     if (lane == kSharedLane) {
@@ -247,8 +268,9 @@ void PackScheduler::start_builds(const StoryDescriptor& descriptor, const Catalo
     const PackId pack{++last_pack_.value};
     const NodeRecord builder = choose_builder(story, plan);
     if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.pack_delegated");
-    builds_.emplace(pack, Build{id, builder.disk, lane});
-    tiers_.get_rpc_client().call(builder.address, BuildPackRequest{descriptor, plan}, get_build_timeout(plan),
+    const Duration timeout = get_build_timeout(plan);
+    builds_.emplace(pack, Build{id, builder.disk, lane, timeout, tiers_.get_monotonic_time()});
+    tiers_.get_rpc_client().call(builder.address, BuildPackRequest{descriptor, plan}, timeout + kMaxBuildQueueDuration,
                                  [this, pack](const Result<BuildPackReply>& reply) { finish_build(pack, reply); });
     story.packs.start_pack(pack, std::move(plan), record);
   }
@@ -273,18 +295,21 @@ NodeRecord PackScheduler::choose_builder(const Story& story, const PackPlan& pla
 void PackScheduler::finish_build(PackId pack, const Result<BuildPackReply>& reply) {
   const auto node = builds_.extract(pack);
   if (!node) return;
-  const auto [id, builder, lane] = node.mapped();
-  --used_slot_counts_[lane];
+  const StoryId id = node.mapped().story;
+  const DiskId builder = node.mapped().builder;
+  --used_slot_counts_[node.mapped().lane];
   StoryPacks& packs = stories_.at(id).packs;
   if (reply && reply->pack && packs.start_grace_period(pack, *reply->pack)) {
     STORYLOG_COVER("merger.pack_uploaded");
-    tiers_.upload_waiter.wait_until_durable(reply->pack->file, builder,
-                                            [this, id = id, pack](const Result<void>& durable) {
-                                              if (!durable) return fail_pack(id, pack);
-                                              stories_.at(id).packs.confirm_pack(pack);
-                                              publishable_stories_.insert(id);
-                                              tiers_.runtime.post_task([this] { publish_packs(); });
-                                            });
+    for (auto& [other_pack, build] : builds_) {
+      if (build.builder == builder) build.last_progress_time = tiers_.get_monotonic_time();
+    }
+    tiers_.upload_waiter.wait_until_durable(reply->pack->file, builder, [this, id, pack](const Result<void>& durable) {
+      if (!durable) return fail_pack(id, pack);
+      stories_.at(id).packs.confirm_pack(pack);
+      publishable_stories_.insert(id);
+      tiers_.runtime.post_task([this] { publish_packs(); });
+    });
     return start_loads();
   }
   if (reply) {
@@ -300,12 +325,18 @@ void PackScheduler::finish_build(PackId pack, const Result<BuildPackReply>& repl
   fail_pack(id, pack);
 }
 
-void PackScheduler::cancel_builds_of_absent_mergers() {
-  std::vector<PackId> packs;
+// A builder continues a cancelled build. So one that is merely busy keeps its builds, or retries would add to its load.
+void PackScheduler::cancel_stalled_builds() {
+  std::map<PackId, Error> errors;
   for (const auto& [pack, build] : builds_) {
-    if (build.builder != tiers_.self.disk && !tiers_.directory.is_live(build.builder)) packs.push_back(pack);
+    if (build.builder != tiers_.self.disk && !tiers_.directory.is_live(build.builder)) {
+      errors.emplace(pack, Error{ErrorCode::kUnavailable, "the builder is not live"});
+    } else if (tiers_.get_monotonic_time() - build.last_progress_time > build.timeout) {
+      errors.emplace(pack, make_error(ErrorCode::kUnavailable, "the builder has finished no pack within timeout={}",
+                                      build.timeout));
+    }
   }
-  for (const PackId pack : packs) finish_build(pack, Error{ErrorCode::kUnavailable, "the builder is not live"});
+  for (const auto& [pack, error] : errors) finish_build(pack, error);
 }
 
 void PackScheduler::fail_pack(StoryId id, PackId pack) {

@@ -32,7 +32,9 @@ class PackScheduler {
     Timestamp overdue_through;
     MonotonicTime overdue_until;  // It lapses unless the holder repeats it, since another merger may be the owner now.
     TimeRange urgent_range;
-    MonotonicTime retry_at;  // No plan starts earlier.
+    MonotonicTime retry_at;                      // No plan starts earlier.
+    std::optional<MonotonicTime> waiting_since;  // For a slot of the main lane, without interruption.
+    bool has_backlog = false;                    // Its last turn in the main lane had more plans than slots.
     std::array<bool, kLaneCount> is_queued{};
     bool is_awaiting_mirror = false;
     int reference_count = 0;  // Of queue entries, loads and delayed plans.
@@ -42,6 +44,8 @@ class PackScheduler {
     StoryId story;
     DiskId builder;
     Lane lane = kMainLane;
+    Duration timeout;  // For the time in which the builder finishes no build of this owner.
+    MonotonicTime last_progress_time;
   };
 
   PlanPacksReply handle_request(const PlanPacksRequest& request);
@@ -55,6 +59,8 @@ class PackScheduler {
   void schedule_review(StoryId id, MonotonicTime time);
   void release_story(StoryId id);
 
+  // Returns null if no story waits in `lane`.
+  std::deque<StoryId>* select_queue(Lane lane);
   void start_loads();
   void load_story(StoryId id, Lane lane);
   void expand_manifests(const StoryDescriptor& descriptor, const CatalogRecordPointer& record, Lane lane);
@@ -63,13 +69,17 @@ class PackScheduler {
   void start_builds(const StoryDescriptor& descriptor, const CatalogRecord& record, Lane lane);
   NodeRecord choose_builder(const Story& story, const PackPlan& plan) const;
   void finish_build(PackId pack, const Result<BuildPackReply>& reply);
-  void cancel_builds_of_absent_mergers();
+  void cancel_stalled_builds();
   void fail_pack(StoryId id, PackId pack);
   void publish_packs();
 
   Tiers& tiers_;
   std::map<StoryId, Story> stories_;
   std::array<std::deque<StoryId>, kLaneCount> queues_;
+  // The stories of the main lane that have a backlog. A turn yields about one slot, so among all others, a story that
+  // needs many packs would fall ever further behind.
+  std::deque<StoryId> backlog_queue_;
+  size_t backlog_turn_count_ = 0;                      // Since the last turn of another story in the main lane.
   std::array<size_t, kLaneCount> used_slot_counts_{};  // By loads and builds.
   std::map<PackId, Build> builds_;
   std::set<StoryId> publishable_stories_;
