@@ -6,6 +6,8 @@
 
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
+#include "merger/catalog/catalog_edits.h"
+#include "merger/catalog/catalog_storage.h"
 #include "metadata/keys.h"
 #include "schema/protocol/tier_messages.h"
 #include "simulation/harness/cluster_operator.h"
@@ -289,6 +291,28 @@ TEST_P(SlowMergerLinkTest, ABacklogIsMergedWithFewRepeatedTransfers) {
   }
   append_events(1, 120, 1'000'000);
   expect_merge(1, 3 * compute_transfer_time(2 * 40'000'000));
+}
+
+using VerySlowMergerLinkTest = SlowLinkTest;
+INSTANTIATE_TEST_SUITE_P(Links, VerySlowMergerLinkTest, testing::Values(Link{5, 0}), format_link);
+
+TEST_P(VerySlowMergerLinkTest, ABacklogOfMinutesIsMerged) {
+  constexpr uint64_t kEventCount = 120;
+  for (const Host& host : cluster_.get_hosts()) {
+    if (host.role == NodeRole::kMerger) limit_link(host.get_name(), 0.5);
+  }
+  append_events(1, kEventCount, 1'000'000);
+  StoryId story;
+  session_.resolve_story({make_path(0)}, 10s, [&](const Result<StoryLayout>& layout) { story = layout->story.id; });
+  const auto count_merged_events = [&] {
+    const KeyListing listing = simulator_.get_metadata().list_keys(make_catalog_key(story));
+    return count_retained_events(*decode_catalog_listing(story, listing)->record).event_count;
+  };
+  const Timestamp deadline = simulator_.get_time() + 4 * compute_transfer_time(2 * 40'000'000);
+  do {
+    simulator_.run_for(5s);
+  } while (count_merged_events() < kEventCount && simulator_.get_time() < deadline);
+  EXPECT_EQ(count_merged_events(), kEventCount);
 }
 
 }  // namespace

@@ -15,6 +15,9 @@ constexpr Duration kProbeDelay = 15s;
 // A build that takes this many times as long as a large one has a slow builder or holder, and is given to another.
 constexpr int kStragglerFactor = 8;
 constexpr Duration kMinStragglerTimeout = 20s;
+// A slower build is cut short, which wastes the pages in flight, and lets the pollers start a second owner.
+constexpr Duration kTargetBuildDuration = 15s;
+constexpr uint64_t kMinTargetBytes = kMiB;
 
 }  // namespace
 
@@ -74,6 +77,7 @@ void BuildDispatcher::finish_build(BuildId id, const Result<BuildSegmentsReply>&
   BuildSegmentsReply result;
   if (reply) {
     result = *reply;
+    update_target_bytes(result, tiers_.get_monotonic_time() - node.mapped().start_time);
     const auto is_large = [](const PendingRangeOutcome& outcome) {
       return outcome.extent && outcome.extent->bytes.size_bytes >= kTargetBuildBytes / 8;
     };
@@ -106,6 +110,17 @@ void BuildDispatcher::cancel_builds_of_absent_mergers() {
 void BuildDispatcher::update_straggler_timeout(Duration build_duration) {
   straggler_timeout_ = std::max(kMinStragglerTimeout, kStragglerFactor * build_duration);
   for (auto& [id, build] : builds_) build.straggler_timeout = std::min(build.straggler_timeout, straggler_timeout_);
+}
+
+// A small and fast build does not show how many bytes the links can carry.
+void BuildDispatcher::update_target_bytes(const BuildSegmentsReply& reply, Duration build_duration) {
+  uint64_t record_bytes = 0;
+  for (const PendingRangeOutcome& outcome : reply.outcomes)
+    record_bytes += outcome.extent ? outcome.extent->record_bytes : 0;
+  const double factor = 1.0 * kTargetBuildDuration / std::max<Duration>(build_duration, 1ms);
+  const uint64_t size_bytes =
+      std::clamp(static_cast<uint64_t>(static_cast<double>(record_bytes) * factor), kMinTargetBytes, kTargetBuildBytes);
+  target_bytes_ = factor < 1 ? size_bytes : std::max(target_bytes_, size_bytes);
 }
 
 void BuildDispatcher::cancel_stragglers() {

@@ -23,6 +23,8 @@ class BuildDispatcher {
   const NodeRecord* find_local_builder() const;
   const NodeRecord* find_least_loaded_builder() const;
 
+  // Returns the event record bytes that a build should have.
+  uint64_t get_target_bytes() const { return target_bytes_; }
   BuildId start_build(const NodeRecord& builder, std::vector<PendingRange> pending_ranges);
   // Returns the story and the start of each range that is being built.
   std::vector<std::pair<StoryId, Timestamp>> list_range_starts() const;
@@ -42,12 +44,14 @@ class BuildDispatcher {
   void probe_slow_builders();
   void update_straggler_timeout(Duration build_duration);
   void cancel_stragglers();
+  void update_target_bytes(const BuildSegmentsReply& reply, Duration build_duration);
 
   Tiers& tiers_;
   Handler on_finished_;
   std::map<BuildId, Build> builds_;
   BuildId last_build_;
   Duration straggler_timeout_ = Duration::max();  // For new builds.
+  uint64_t target_bytes_ = kTargetBuildBytes;
   PeriodicTimer timer_;
 };
 

@@ -30,10 +30,12 @@ bool MergeScheduler::Story::is_failing(MonotonicTime now) const {
 MergeScheduler::MergeScheduler(Tiers& tiers)
     : tiers_(tiers),
       dispatcher_(tiers, std::bind_front(&MergeScheduler::handle_build_reply, this)),
+      copy_confirmer_(tiers),
       trim_notifier_(tiers),
       schedule_timer_(tiers.runtime, BuildPacer::kInterval, [this] { run_scheduler(); }),
       reload_timer_(tiers.runtime, 1s, [this] {
         remove_stale_stories();
+        confirm_waiting_copies();
         drop_unconfirmed_uploads();
         update_blocked_stories();
         reload_failed_stories();
@@ -80,6 +82,20 @@ void MergeScheduler::remove_stale_stories() {
     changed_stories_.insert(id);
   }
   std::erase_if(stories_, [](const auto& entry) { return !entry.second.plan.has_shards(); });
+}
+
+void MergeScheduler::confirm_waiting_copies() {
+  if (is_confirming_copies_) return;
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  std::vector<Extent> extents;
+  for (const auto& [id, story] : stories_)
+    std::ranges::move(story.plan.list_extents_to_confirm(now), std::back_inserter(extents));
+  if (extents.empty()) return;
+  is_confirming_copies_ = true;
+  copy_confirmer_.confirm_copies(extents, [this, now](const std::set<SegmentFileId>& files) {
+    is_confirming_copies_ = false;
+    for (auto& [id, story] : stories_) story.plan.confirm_copies(files, now);
+  });
 }
 
 // Once two mergers can store them again, building their ranges again is faster than the rest of their grace period.
@@ -183,7 +199,8 @@ void MergeScheduler::start_due_builds() {
   std::vector<Candidate> small_pending_ranges;
   std::multimap<Timestamp, Candidate> full_pending_ranges;
   const auto add_candidate = [&](StoryPlan& plan) {
-    const std::optional<PendingRangeProposal> pending_range = plan.propose_pending_range();
+    const std::optional<PendingRangeProposal> pending_range =
+        plan.propose_pending_range(dispatcher_.get_target_bytes());
     if (pending_range && pending_range->fills_file)
       full_pending_ranges.emplace(pending_range->oldest_timestamp, Candidate{&plan, *pending_range});
     if (pending_range && !pending_range->fills_file && pending_range->get_ready_time() <= now)
@@ -214,8 +231,8 @@ void MergeScheduler::start_shared_builds(std::vector<Candidate> candidates, Time
     const NodeRecord* builder = dispatcher_.find_local_builder();
     if (builder == nullptr || !pacer_.can_start_build()) return;
     std::vector<Candidate> batch;
-    for (uint64_t size_bytes = 0;
-         next != candidates.end() && size_bytes < kTargetBuildBytes && batch.size() < kMaxPendingRangesPerBuild;
+    for (uint64_t size_bytes = 0; next != candidates.end() && size_bytes < dispatcher_.get_target_bytes() &&
+                                  batch.size() < kMaxPendingRangesPerBuild;
          ++next) {
       batch.push_back(*next);
       size_bytes += next->pending_range.size_bytes;

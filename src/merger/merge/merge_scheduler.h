@@ -6,6 +6,7 @@
 
 #include "merger/merge/build_dispatcher.h"
 #include "merger/merge/build_pacer.h"
+#include "merger/merge/copy_confirmer.h"
 #include "merger/merge/trim_notifier.h"
 
 namespace storylog {
@@ -50,6 +51,7 @@ class MergeScheduler {
   ReportShardsReply handle_report(const ReportShardsRequest& report);
   void run_scheduler();
   void remove_stale_stories();
+  void confirm_waiting_copies();
   void drop_unconfirmed_uploads();
   void update_blocked_stories();
   bool is_stalled(StoryId id) const;
@@ -71,6 +73,7 @@ class MergeScheduler {
   Tiers& tiers_;
   BuildDispatcher dispatcher_;
   BuildPacer pacer_;
+  CopyConfirmer copy_confirmer_;
   TrimNotifier trim_notifier_;
   std::map<StoryId, Story> stories_;
   // These two spare the scheduler a scan of all stories.
@@ -80,6 +83,7 @@ class MergeScheduler {
   bool is_loading_ = false;
   // For each story whose watermark waits for a build: that watermark, and since when it has waited.
   std::map<StoryId, std::pair<Timestamp, MonotonicTime>> blocked_stories_;
+  bool is_confirming_copies_ = false;
   bool is_reloading_ = false;
   bool is_publishing_ = false;
   MonotonicTime next_publish_time_;

@@ -10,8 +10,7 @@ namespace {
 
 constexpr Duration kReportTimeout = 4s;
 constexpr Duration kPublishTimeout = 30s;
-// On slow links, later builds would take the bandwidth from the first one, and reach kPublishTimeout before it ends.
-constexpr Duration kMaxPublishDelay = 5s;
+constexpr Duration kCopyConfirmationInterval = 5s;
 constexpr size_t kMaxPendingRangeCount = 1024;  // Those of a hot story may all wait for tiers.archive_grace.
 constexpr double kClusterSegmentsPerSecond = 300;
 constexpr Duration kMaxMergeDelay = 1min;
@@ -46,21 +45,38 @@ bool StoryPlan::remove_stale_state(MonotonicTime now) {
   const size_t removed_count = std::erase_if(pending_ranges_, [&](const auto& entry) {
     const PendingRange& pending_range = entry.second;
     return pending_range.extent && !pending_range.extent->is_archived() &&
-           now - pending_range.built_at > kPublishTimeout;
-  });
-  has_delayed_extent_ = std::ranges::any_of(pending_ranges_, [&](const auto& entry) {
-    const PendingRange& pending_range = entry.second;
-    return pending_range.extent && !pending_range.extent->is_archived() &&
-           now - pending_range.built_at > kMaxPublishDelay;
+           now - pending_range.copies_confirmed_at > kPublishTimeout;
   });
   return removed_count > 0;
 }
 
-std::optional<PendingRangeProposal> StoryPlan::propose_pending_range() const {
+// A publishable extent waits for etcd instead. Its timeout stops the story's builds until a write succeeds.
+std::vector<Extent> StoryPlan::list_extents_to_confirm(MonotonicTime now) const {
+  std::vector<Extent> extents;
+  Timestamp publishable_through = merged_through_;
+  for (const auto& [start, pending_range] : pending_ranges_) {
+    if (!pending_range.extent) continue;
+    if (start == publishable_through) {
+      publishable_through = pending_range.end;
+    } else if (!pending_range.extent->is_archived() &&
+               now - pending_range.copies_confirmed_at >= kCopyConfirmationInterval) {
+      extents.push_back(*pending_range.extent);
+    }
+  }
+  return extents;
+}
+
+void StoryPlan::confirm_copies(const std::set<SegmentFileId>& files, MonotonicTime time) {
+  for (auto& [start, pending_range] : pending_ranges_) {
+    if (pending_range.extent && files.contains(pending_range.extent->file))
+      pending_range.copies_confirmed_at = std::max(pending_range.copies_confirmed_at, time);
+  }
+}
+
+std::optional<PendingRangeProposal> StoryPlan::propose_pending_range(uint64_t target_bytes) const {
   Timestamp start = merged_through_;
   auto next_pending_range = pending_ranges_.begin();
   for (; next_pending_range != pending_ranges_.end() && next_pending_range->first == start; ++next_pending_range) {
-    if (has_delayed_extent_ && !next_pending_range->second.extent) return std::nullopt;
     start = next_pending_range->second.end;
   }
   const bool is_gap = next_pending_range != pending_ranges_.end();
@@ -71,7 +87,7 @@ std::optional<PendingRangeProposal> StoryPlan::propose_pending_range() const {
   const uint64_t size_bytes = estimate_bytes(start, end);
   // Rounding down makes every pending range full. The last ones are at most twice the target, which a build still
   // accepts.
-  const auto pending_range_count = static_cast<int64_t>(size_bytes / kTargetBuildBytes);
+  const auto pending_range_count = static_cast<int64_t>(size_bytes / target_bytes);
   if (pending_range_count == 0)
     return PendingRangeProposal{start, end, oldest_timestamp, size_bytes, false, is_gap ? 0ns : get_merge_delay()};
   const Duration duration = std::max(1ns, (end - oldest_timestamp) / pending_range_count);

@@ -10,7 +10,7 @@
 
 namespace storylog {
 
-// The event record bytes that one segment file is planned to hold.
+// The event record bytes that one segment file is planned to hold, unless the links are slow.
 constexpr uint64_t kTargetBuildBytes = 16 * kMiB;
 
 using BuildId = Identifier<struct BuildTag>;
@@ -37,17 +37,21 @@ Duration compute_merge_delay(const std::vector<ShardDescription>& shards, size_t
 class StoryPlan {
  public:
   void update_shard(const ShardDescription& shard, MonotonicTime now, Duration merge_delay = {});
-  // Removes shards that are no longer reported, and built pending ranges that have waited too long: nothing repairs
-  // those. Returns whether it removed a pending range.
+  // Removes shards that are no longer reported, and built pending ranges whose copies have long been unconfirmed:
+  // nothing repairs those. Returns whether it removed a pending range.
   bool remove_stale_state(MonotonicTime now);
+  // Returns the merged extents that wait for an earlier build, and whose copies are due for a confirmation.
+  std::vector<Extent> list_extents_to_confirm(MonotonicTime now) const;
+  // Records that both holders had `files` at `time`.
+  void confirm_copies(const std::set<SegmentFileId>& files, MonotonicTime time);
   bool has_shards() const { return !shards_.empty(); }
   // Requires has_shards().
   const StoryDescriptor& get_story() const { return shards_.begin()->second.description.story; }
   uint64_t get_unpublished_bytes() const { return estimate_bytes(merged_through_, Timestamp::max()); }
 
   // Returns the earliest closed range that is in no pending range, if it may have events or lies before another pending
-  // range. While built ones are delayed, it proposes none after one that is being built.
-  std::optional<PendingRangeProposal> propose_pending_range() const;
+  // range. It has less than twice `target_bytes`.
+  std::optional<PendingRangeProposal> propose_pending_range(uint64_t target_bytes = kTargetBuildBytes) const;
   void start_pending_range(const PendingRangeProposal& proposal, BuildId build);
   // `extent` waits for tiers.archive_grace, so its range stays unfinished. The part after it is proposed again.
   void set_unconfirmed_extent(Timestamp start, BuildId build, const Extent& extent);
@@ -80,7 +84,7 @@ class StoryPlan {
     Timestamp end;
     BuildId build;
     std::optional<Extent> extent;
-    MonotonicTime built_at;
+    MonotonicTime copies_confirmed_at;
     std::optional<Extent> unconfirmed_extent;
   };
 
@@ -95,7 +99,6 @@ class StoryPlan {
   Timestamp dropped_through_;  // The end of the last unconfirmed extent that was dropped.
   Timestamp lost_through_;
   Timestamp last_loss_at_;
-  bool has_delayed_extent_ = false;  // A built pending range has long been waiting for an earlier one.
 };
 
 }  // namespace storylog

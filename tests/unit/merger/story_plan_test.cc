@@ -48,6 +48,24 @@ TEST(StoryPlan, PublishesParallelPendingRangesInOrderAndRefillsGaps) {
   EXPECT_EQ(plan.list_publishable_extents().size(), 3);
 }
 
+TEST(StoryPlan, KeepsARangeBehindAnotherBuildOnlyWhileItsCopiesAreConfirmed) {
+  StoryPlan plan = make_plan(3 * kTargetBuildBytes + kKiB);
+  start_all_pending_ranges(plan);
+  const Extent extent = make_merged_extent(200, 300, 2);
+  plan.finish_pending_range(make_timestamp(200), BuildId{2}, extent, {});
+  EXPECT_EQ(plan.list_extents_to_confirm(MonotonicTime(20s)), std::vector{extent});
+  plan.confirm_copies({extent.file}, MonotonicTime(20s));
+  EXPECT_FALSE(plan.remove_stale_state(MonotonicTime(45s)));
+  EXPECT_TRUE(plan.remove_stale_state(MonotonicTime(55s)));
+}
+
+TEST(StoryPlan, ConfirmsNoRangeThatOnlyWaitsForEtcd) {
+  StoryPlan plan = make_plan(kKiB);
+  start_all_pending_ranges(plan);
+  plan.finish_pending_range(make_timestamp(0), BuildId{1}, make_merged_extent(0, 400, 1), {});
+  EXPECT_TRUE(plan.list_extents_to_confirm(MonotonicTime(20s)).empty());
+}
+
 TEST(StoryPlan, LimitsAPublicationToOneTransaction) {
   StoryPlan plan;
   constexpr int64_t kExtentCount = kMaxEditedExtentCount + 1;
