@@ -1,6 +1,7 @@
 #include "http/append_response.h"
 #include "http/body_text.h"
 #include "http/routes.h"
+#include "http/upload_writer.h"
 #include "http/write_guard.h"
 #include "json/event_decoder.h"
 #include "json/event_splitter.h"
@@ -91,7 +92,7 @@ class AppendHandler final : public RequestHandler {
       return;
     }
     has_appended_ = true;
-    if (!writer_) writer_ = call_.client->get_writers().acquire_exclusive_writer(call_.source);
+    if (!writer_ && !upload_writer_) create_writer(*event);
     const size_t size_bytes =
         event->payload.size() + event->kind.size() + event->run_id.size() + event->operation_id.value_or("").size();
     pending_bytes_ += size_bytes;
@@ -100,7 +101,17 @@ class AppendHandler final : public RequestHandler {
       pending_bytes_ -= size_bytes;
       schedule_step();
     };
+    if (upload_writer_) return upload_writer_->append_event(*event, call_.scope.bind(on_result));
     writer_->append_event(*event, timeout_, call_.scope.bind(on_result));
+  }
+
+  void create_writer(const NewEvent& first_event) {
+    WriterPool& pool = call_.client->get_writers();
+    if (first_event.operation_id) {
+      upload_writer_.emplace(pool, call_.source, timeout_);
+    } else {
+      writer_ = pool.acquire_exclusive_writer(call_.source);
+    }
   }
 
   void schedule_step() {
@@ -115,7 +126,8 @@ class AppendHandler final : public RequestHandler {
   // The decoder will need up to two copies of the line that the splitter holds.
   void update_reservation() {
     reservation_.set_size(body_.get_buffer_bytes() + 3 * splitter_.get_buffer_bytes() + pending_bytes_ +
-                          results_.get_buffer_bytes() + call_.response.get_queued_bytes());
+                          results_.get_buffer_bytes() + call_.response.get_queued_bytes() +
+                          (upload_writer_ ? upload_writer_->get_retained_bytes() : 0));
   }
 
   // Returns false while the upload waits for the budget. A turn lasts for a whole gzip member, so the remaining input
@@ -144,7 +156,13 @@ class AppendHandler final : public RequestHandler {
   // Processes one step's input, and schedules another step if that can continue.
   void submit_input() {
     const bool has_input = body_.has_pending_work() || body_.is_decoded();
-    if (is_submitted_ || !has_input || !has_capacity() || !acquire_memory()) return;
+    if (is_submitted_ || !has_input || !has_capacity()) return;
+    if (upload_writer_ && upload_writer_->is_full()) {
+      return reject_remaining_input(make_error(
+          ErrorCode::kUnavailable, "over {} MiB of events have timed out, so the rest of the body was ignored",
+          UploadWriter::kMaxRetainedBytes / kMiB));
+    }
+    if (!acquire_memory()) return;
     const size_t step_bytes = reservation_.is_limited() ? kSmallStepBytes : kStepBytes;
     if (body_.has_undecoded_bytes() && body_.get_ready_text().empty()) {
       if (const Result<void> decoded = body_.decode_bytes(step_bytes); !decoded) {
@@ -168,6 +186,7 @@ class AppendHandler final : public RequestHandler {
     results_.write_ready_results();
     update_reservation();
     submit_input();
+    if (is_submitted_ && upload_writer_) upload_writer_->finish_input();
     results_.write_ready_results();
     update_reservation();
     is_finished_ = (is_submitted_ || results_.has_too_many_errors()) && results_.get_pending_count() == 0;
@@ -180,7 +199,9 @@ class AppendHandler final : public RequestHandler {
 
   Call& call_;
   Runtime& runtime_;
-  std::shared_ptr<StoryWriter> writer_;  // Null until the first valid event.
+  // The first valid event selects one of these two.
+  std::shared_ptr<StoryWriter> writer_;
+  std::optional<UploadWriter> upload_writer_;
   Duration timeout_;
   std::optional<RawFieldPaths> raw_paths_;
   UploadBudget::Reservation& reservation_ = call_.connection.get_reservation();

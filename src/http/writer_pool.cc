@@ -10,9 +10,14 @@ constexpr size_t kMaxSharedPendingBytes = kMiB;
 
 }  // namespace
 
-WriterPool::ExclusiveWriter::ExclusiveWriter(Session& session, const std::string& story_path)
-    : writer(session, story_path,
-             {.on_failure = [this](const EventView&, const AppendError&, Timestamp) { has_failed = true; }}) {}
+WriterPool::ExclusiveWriter::ExclusiveWriter(Session& session, const WriterKey& key)
+    : writer(session, key.story_path,
+             {.timeout = key.shared_timeout.value_or(StoryWriterOptions().timeout),
+              .shares_deadline = key.shared_timeout.has_value(),
+              .on_failure = [this](const EventView& event, const AppendError& error, Timestamp retry_horizon) {
+                has_failed = true;
+                if (on_failure) on_failure(event, error, retry_horizon);
+              }}) {}
 
 WriterPool::WriterPool(Session& session)
     : session_(session),
@@ -20,16 +25,26 @@ WriterPool::WriterPool(Session& session)
       idle_writers_(kCachedWriterCount) {}
 
 std::shared_ptr<StoryWriter> WriterPool::acquire_exclusive_writer(const std::string& story_path) {
+  return acquire_idle_writer({story_path, std::nullopt}, {});
+}
+
+std::shared_ptr<StoryWriter> WriterPool::acquire_ordered_writer(const std::string& story_path, Duration timeout,
+                                                                FailureCallback on_failure) {
+  return acquire_idle_writer({story_path, timeout}, std::move(on_failure));
+}
+
+std::shared_ptr<StoryWriter> WriterPool::acquire_idle_writer(const WriterKey& key, FailureCallback on_failure) {
   std::unique_ptr<ExclusiveWriter> exclusive;
-  if (IdleWriters* idle = idle_writers_.find(story_path); idle != nullptr && !idle->empty()) {
+  if (IdleWriters* idle = idle_writers_.find(key); idle != nullptr && !idle->empty()) {
     exclusive = std::move(idle->back());
     idle->pop_back();
   } else {
-    exclusive = std::make_unique<ExclusiveWriter>(session_, story_path);
+    exclusive = std::make_unique<ExclusiveWriter>(session_, key);
   }
+  exclusive->on_failure = std::move(on_failure);
   StoryWriter* writer = &exclusive->writer;
-  return {writer, [this, story_path, exclusive = std::move(exclusive)](StoryWriter* /*writer*/) mutable {
-            release_writer(story_path, std::move(exclusive));
+  return {writer, [this, key, exclusive = std::move(exclusive)](StoryWriter* /*writer*/) mutable {
+            release_writer(key, std::move(exclusive));
           }};
 }
 
@@ -42,14 +57,15 @@ std::shared_ptr<StoryWriter> WriterPool::acquire_writer(const std::string& story
   return writer;
 }
 
-void WriterPool::release_writer(const std::string& story_path, std::unique_ptr<ExclusiveWriter> exclusive) {
+void WriterPool::release_writer(const WriterKey& key, std::unique_ptr<ExclusiveWriter> exclusive) {
   if (exclusive->has_failed || exclusive->writer.get_pending_bytes() > 0) return;
-  IdleWriters* cached = idle_writers_.find(story_path);
+  exclusive->on_failure = nullptr;
+  IdleWriters* cached = idle_writers_.find(key);
   if (cached != nullptr && cached->size() == kCachedWriterCount) return;
   IdleWriters idle = cached == nullptr ? IdleWriters() : std::move(*cached);
   idle.push_back(std::move(exclusive));
   const size_t writer_count = idle.size();
-  idle_writers_.insert(story_path, std::move(idle), writer_count);
+  idle_writers_.insert(key, std::move(idle), writer_count);
 }
 
 }  // namespace storylog::http

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,28 +15,42 @@ namespace storylog::http {
 // No returned writer may outlive the pool. Not thread-safe.
 class WriterPool {
  public:
+  using FailureCallback = decltype(StoryWriterOptions::on_failure);
+
   explicit WriterPool(Session& session);
 
   // Returns a writer that no other request uses. Releasing it discards its pending events.
   std::shared_ptr<StoryWriter> acquire_exclusive_writer(const std::string& story_path);
+  // The same with StoryWriterOptions::shares_deadline. `on_failure` runs only until the writer is released.
+  std::shared_ptr<StoryWriter> acquire_ordered_writer(const std::string& story_path, Duration timeout,
+                                                      FailureCallback on_failure);
   // Returns a writer for a request whose only event is `event`. If that is small and has no operation id, concurrent
   // requests share the writer, and therefore its batches.
   std::shared_ptr<StoryWriter> acquire_writer(const std::string& story_path, const NewEvent& event);
 
  private:
-  struct ExclusiveWriter {
-    ExclusiveWriter(Session& session, const std::string& story_path);
+  struct WriterKey {
+    std::string story_path;
+    std::optional<Duration> shared_timeout;
 
-    bool has_failed = false;  // A keeper may then still hold one of its requests.
+    auto operator<=>(const WriterKey&) const = default;
+  };
+
+  struct ExclusiveWriter {
+    ExclusiveWriter(Session& session, const WriterKey& key);
+
+    FailureCallback on_failure;  // May be empty.
+    bool has_failed = false;     // A keeper may then still hold one of its requests.
     StoryWriter writer;
   };
   using IdleWriters = std::vector<std::unique_ptr<ExclusiveWriter>>;
 
-  void release_writer(const std::string& story_path, std::unique_ptr<ExclusiveWriter> exclusive);
+  std::shared_ptr<StoryWriter> acquire_idle_writer(const WriterKey& key, FailureCallback on_failure);
+  void release_writer(const WriterKey& key, std::unique_ptr<ExclusiveWriter> exclusive);
 
   Session& session_;
   LruCache<std::string, std::shared_ptr<StoryWriter>> shared_writers_;
-  LruCache<std::string, IdleWriters> idle_writers_;
+  LruCache<WriterKey, IdleWriters> idle_writers_;
 };
 
 }  // namespace storylog::http
