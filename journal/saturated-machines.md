@@ -118,6 +118,17 @@ copies and allocations. The new code is c3e3446c with the changes above.
 | The same for 50,000 events/s with the default tick | 9.0, 9.6, 9.8 | 10, 9.6, 9.3 |
 | Its p99, ms | 6.7, 6.6, 7.0 | 8.7, 7.2, 7.0 |
 
-The last row is why the waits at the shortest slots were lowered. That was not measured again. At full size, bd3a07a6 had no new kind of request, and no more entries or pages than 0.5.0.
+The last row is why the waits at the shortest slots were lowered. At full size, bd3a07a6 had no new kind of request, and no more entries or pages than 0.5.0.
+
+On another idle machine with 32 cores, three runs of 0.5.0 alternated with three of 63ed4255. These are the time-to-final in ms, with the [commands](speed-goals.md) of the manual's table:
+
+| | 0.5.0 | 63ed4255 |
+|---|---|---|
+| 50,000 events/s: p50; p99 | 3.8, 3.7, 3.7; 14, 6.9, 7.4 | 3.9, 3.9, 3.6; 7.8, 13, 7.0 |
+| 150,000 events/s, 6,000 writers: p50; p99 | 9.1, 7.9, 9.6; 60, 28, 47 | 6.4, 6.3, 7.6; 30, 18, 20 |
+| A rise to 200,000 events/s in one story: p99; slowest event | 65, 92, 66; 210, 284, 203 | 52, 65, 59; 103, 194, 381 |
+
+63ed4255 also ran `storylog bench --rate 50000 --writers 1000 --claim-agents=900 --duration 45s` three times on six keepers, and the busiest story's leader was killed after 18 s. Each run had exactly one new epoch, and no error or violation.
+The claim calls' p99 was 7.3, 7.8 and 6.3 ms, and the slowest event took 55, 81 and 101 ms. These agents renew 6,000 leases and list claims, but do not summarize.
 
 A keeper also made one `setsockopt` for nearly every page, to delay an ACK that nothing had caused. It now does that once after a receive.
