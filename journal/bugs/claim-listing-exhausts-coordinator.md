@@ -13,4 +13,13 @@ finished claims that `state` excludes. An implicit `limit` was rejected, because
 **Cost.** The answer is chunked, and its verdict follows the items. Payloads beyond 16 MiB are read twice. About 800,000 claims exceed the budget alone and need `limit`, which does not help if that many are selected by
 `state=held` or `state=free`. The other clients still return a whole list.
 
-**Tests.** `ClaimPartsTest` and `test_large_listing_of_claims_is_streamed_with_its_verdict_last`.
+**Two ways remained,** which a later tester of the limits found.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 256 tokens each listed 6,000 claims once, and the idle coordinator kept 4 GiB | Each token's session had its own 16 MiB of cached payloads | The sessions share 64 MiB. The keys include the session, so a token never gets what another has read |
+| 300 concurrent listings of 300 payloads of 128 KiB passed 4 GiB | A part of 256 claims was charged after it had been read | A part ends its read at 512 KiB, and is built again with fewer claims. Parts grow again while they are small. Reserving the worst case was rejected, since it would slow the usual small payloads |
+
+Large payloads therefore take more round trips. A page with `limit` that was refused for its payloads is now answered, since it holds less than a read's base allowance.
+
+**Tests.** `test_tokens_share_one_cache_of_claims_payloads_but_not_its_entries`, `ClaimPartsTest` and `test_large_listing_of_claims_is_streamed_with_its_verdict_last`.

@@ -10,6 +10,7 @@ namespace storylog::http {
 namespace {
 
 constexpr size_t kCachedSessionCount = 256;
+constexpr size_t kCachedPayloadBytes = 64 * kMiB;
 constexpr size_t kCachedWriteRightCount = 1024;
 constexpr Duration kWriteRightLifetime = 1s;
 constexpr auto kIsInUse = [](const auto& object) { return object.use_count() > 1; };
@@ -53,12 +54,15 @@ Result<std::string> parse_bearer_token(const Request& request) {
 }  // namespace
 
 TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address,
-                           std::string token)
+                           std::string token, std::shared_ptr<client::PayloadCache> payloads)
     : token_(std::move(token)),
       token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
       session_(token_runtime_ ? *token_runtime_ : runtime, {node_address}),
       write_right_times_(kCachedWriteRightCount) {
-  session_.get_read_state().budget = &get_process_read_budget();
+  SharedReadState& read_state = session_.get_read_state();
+  read_state.budget = &get_process_read_budget();
+  read_state.claims.payloads = std::move(payloads);
+  read_state.claims.owner = id_;
 }
 
 bool TokenSession::has_verified_write_right(std::string_view chronicle) {
@@ -75,6 +79,7 @@ SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::strin
     : runtime_(runtime),
       node_address_(std::move(node_address)),
       ca_file_(std::move(ca_file)),
+      payloads_(std::make_shared<client::PayloadCache>(kCachedPayloadBytes)),
       sessions_(kCachedSessionCount, kIsInUse) {}
 
 Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const Request& request) {
@@ -88,7 +93,7 @@ Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const std::string
   const Result<NetworkDecorator> decorator =
       ca_file_.empty() ? NetworkDecorator() : load_credentials({.ca_file = ca_file_, .token = token});
   if (!decorator) return decorator.error();
-  auto session = std::make_shared<TokenSession>(runtime_, *decorator, node_address_, token);
+  auto session = std::make_shared<TokenSession>(runtime_, *decorator, node_address_, token, payloads_);
   sessions_.insert(token, session);
   return session;
 }

@@ -3,6 +3,7 @@
 #include <memory>
 #include <string>
 
+#include "client/claims/claim_cache.h"
 #include "core/lru_cache.h"
 #include "http/protocol/request.h"
 #include "http/writer_pool.h"
@@ -15,8 +16,8 @@ namespace storylog::http {
 class TokenSession {
  public:
   // `decorator` adds TLS and the token to the connections. It is empty in a cluster without TLS.
-  TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address,
-               std::string token);
+  TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address, std::string token,
+               std::shared_ptr<client::PayloadCache> payloads);
 
   const std::string& get_token() const { return token_; }
   Session& get_session() { return session_; }
@@ -52,6 +53,7 @@ class SessionPool {
   LinuxRuntime& runtime_;
   Address node_address_;
   std::string ca_file_;
+  std::shared_ptr<client::PayloadCache> payloads_;  // Of all sessions.
   LruCache<std::string, std::shared_ptr<TokenSession>> sessions_;
 };
 

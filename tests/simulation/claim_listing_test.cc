@@ -84,12 +84,26 @@ TEST_F(ClaimPartsTest, PartsEqualTheWholeListAndCountTowardsTheBudget) {
 
   charged_bytes = ReadBudget::kCapacityBytes;
   EXPECT_EQ(list_in_parts().error().code, ErrorCode::kOverloaded);
-  EXPECT_EQ(list_in_parts({.limit = 100}).error().code, ErrorCode::kOverloaded);
+  max_charged_bytes = 0;
+  EXPECT_EQ(list_in_parts({.limit = 100})->size(), 100);
+  EXPECT_LE(max_charged_bytes, ReadBudget::kCapacityBytes + ReadAllowance::kBaseBytes);
   const ClaimListResult page = list_in_parts({.limit = 3, .after = "many-100"});
   EXPECT_THAT(list_ids(page), ElementsAre("many-101", "many-102", "many-103"));
   EXPECT_FALSE(page->complete);
   EXPECT_TRUE(list_in_parts({.limit = 3, .after = "many-596"})->complete);
   EXPECT_EQ(charged_bytes.exchange(0), ReadBudget::kCapacityBytes);
+}
+
+TEST_F(ClaimPartsTest, PartsShrinkForLargePayloadsAndGrowAgain) {
+  const ClaimListResult list = list_in_parts({.limit = kFinishedCount - 1, .after = "many-000"});
+  ASSERT_EQ(list->size(), kFinishedCount - 1);
+  EXPECT_TRUE(list->complete);
+  for (const ClaimStatus& status : *list) EXPECT_THAT(status.result.value(), testing::StartsWith(status.operation_id));
+  EXPECT_LT(max_part_size * 32 * kKiB, ReadAllowance::kBaseBytes);
+
+  for (size_t index = 0; index < kFinishedCount; ++index) add_claim(fmt::format("small-{:03}", index), 10min);
+  EXPECT_EQ(list_in_parts()->back().payload, "small-599");
+  EXPECT_EQ(max_part_size, 256);
 }
 
 TEST_F(ClaimPartsTest, OutageOfTheMergersCostsOneTimeoutForAllParts) {

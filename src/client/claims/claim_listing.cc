@@ -11,6 +11,8 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxPartClaimCount = 256;
+// Of the payloads and results of a part with several claims.
+constexpr size_t kMaxPartBytes = 512 * kKiB;
 // A listing in parts reads further payloads again, by id.
 constexpr size_t kMaxKnownPayloadBytes = 16 * kMiB;
 constexpr size_t kClaimBytes = 640;  // An estimate for a record or a known payload's key, with the nodes.
@@ -31,6 +33,7 @@ ClaimListing::ClaimListing(Session& session, std::string story_path,
       options_(std::move(options)),
       mode_(mode),
       callback_(std::move(callback)),
+      max_part_count_(mode == Mode::kInParts ? kMaxPartClaimCount : SIZE_MAX),
       payloads_(session, story_path_) {
   session_.get_runtime().post_task(scope_.bind([this] { start_listing(); }));
 }
@@ -258,10 +261,8 @@ void ClaimListing::read_next_part() {
   session_.get_runtime().post_task(scope_.bind([this] { build_part(); }));
 }
 
-void ClaimListing::build_part() {
-  const size_t max_count = mode_ == Mode::kInParts ? kMaxPartClaimCount : SIZE_MAX;
-  std::vector<const ReportedClaim*> claims;
-  for (; !remaining_ids_.empty() && list_.size() < max_count; remaining_ids_.pop_front()) {
+void ClaimListing::select_claims(size_t max_count) {
+  for (; !remaining_ids_.empty() && selected_claims_.size() < max_count; remaining_ids_.pop_front()) {
     const std::string_view claim_id = remaining_ids_.front();
     const ReportedClaim* claim = find_claim(claim_id);
     ClaimStatus status = claim != nullptr ? make_claim_status(*claim, lost_through_)
@@ -274,25 +275,42 @@ void ClaimListing::build_part() {
       remaining_ids_.clear();
       break;
     }
-    list_.push_back(std::move(status));
-    claims.push_back(claim);
+    selected_claims_.push_back({std::move(status), claim});
+  }
+}
+
+void ClaimListing::build_part() {
+  select_claims(max_part_count_);
+  const size_t count = std::min(max_part_count_, selected_claims_.size());
+  const bool is_limited = mode_ == Mode::kInParts && count > 1;
+  for (size_t index = 0; index < count; ++index) {
+    ClaimStatus& status = selected_claims_[index].status;
+    list_.push_back(is_limited ? ClaimStatus(status) : std::move(status));
   }
   if (mode_ == Mode::kTableOnly) {
     list_.complete = false;
     return finish_part();
   }
-  for (size_t index = 0; index < claims.size(); ++index) {
-    if (claims[index] != nullptr) payloads_.add_status(list_[index], claims[index]->record, expired_through_);
+  payloads_.start_limit(is_limited ? kMaxPartBytes : SIZE_MAX);
+  for (size_t index = 0; index < count; ++index) {
+    if (const ReportedClaim* claim = selected_claims_[index].claim)
+      payloads_.add_status(list_[index], claim->record, expired_through_);
   }
-  if (!has_more_parts()) payloads_.discard_known_payloads();
+  if (mode_ != Mode::kInParts) payloads_.discard_known_payloads();
   payloads_.read_payloads(options_.timeout, [this] { finish_part(); });
 }
 
 void ClaimListing::finish_part() {
+  if (payloads_.is_over_limit()) {
+    max_part_count_ = std::clamp<size_t>(payloads_.get_assigned_count(), 1, list_.size() / 2);
+    list_.clear();
+    return session_.get_runtime().post_task(scope_.bind([this] { build_part(); }));
+  }
+  const size_t part_bytes = payloads_.get_assigned_bytes();
+  if (mode_ == Mode::kInParts && part_bytes <= kMaxPartBytes / 2)
+    max_part_count_ = std::min(2 * max_part_count_, kMaxPartClaimCount);
+  selected_claims_.erase(selected_claims_.begin(), selected_claims_.begin() + std::ssize(list_));
   if (!std::ranges::all_of(list_, &ClaimStatus::complete)) list_.complete = false;
-  size_t part_bytes = 0;
-  for (const ClaimStatus& status : list_)
-    part_bytes += (status.payload ? status.payload->size() : 0) + (status.result ? status.result->size() : 0);
   if (!try_charge_memory(part_bytes)) return;
   has_sent_part_ = true;
   ClaimList part = std::exchange(list_, {{}, list_.complete, list_.complete_through});

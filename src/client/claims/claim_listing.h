@@ -33,10 +33,15 @@ class ClaimListing {
   ~ClaimListing();
 
   // These two require kInParts, and that `callback` has received the previous part.
-  bool has_more_parts() const { return !remaining_ids_.empty(); }
+  bool has_more_parts() const { return !remaining_ids_.empty() || !selected_claims_.empty(); }
   void read_next_part();
 
  private:
+  struct SelectedClaim {
+    ClaimStatus status;  // Without its payload and result.
+    const ReportedClaim* claim = nullptr;
+  };
+
   Result<void> validate_request() const;
   void start_listing();
   bool is_selected(ClaimState state) const;
@@ -54,6 +59,7 @@ class ClaimListing {
   // Returns false if the budget is exceeded before the first part, which ends the listing.
   bool try_charge_memory(size_t part_bytes = 0);
   void build_list();
+  void select_claims(size_t max_count);
   void build_part();
   void finish_part();
   void finish_listing(ClaimListResult result);
@@ -77,6 +83,8 @@ class ClaimListing {
   bool is_over_budget_ = false;
   bool has_sent_part_ = false;
   std::deque<std::string_view> remaining_ids_;
+  std::deque<SelectedClaim> selected_claims_;  // They precede `remaining_ids_`.
+  size_t max_part_count_;                      // It follows the size of the payloads.
   uint64_t listed_count_ = 0;
   bool has_unleased_claims_ = false;
   bool has_evicted_claims_ = false;

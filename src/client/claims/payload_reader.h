@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/claims/claim_event_reader.h"
+#include "runtime/callback_scope.h"
 #include "schema/claim_event.h"
 
 namespace storylog::client {
@@ -21,6 +22,12 @@ class PayloadReader {
   // Saves the read of an event that the caller has.
   void add_payload(const std::string& operation_id, Timestamp timestamp, std::optional<std::string> payload);
   void discard_known_payloads() { known_payloads_.clear(); }
+  // Limits the bytes that the following statuses get. Beyond `max_bytes`, read_payloads ends early, and the caller
+  // must discard those statuses.
+  void start_limit(size_t max_bytes);
+  bool is_over_limit() const { return assigned_bytes_ > max_bytes_; }
+  size_t get_assigned_bytes() const { return assigned_bytes_; }
+  size_t get_assigned_count() const { return assigned_count_; }  // Of the payloads and results within the limit.
   // `status` is that of `record`, and stays valid until read_payloads has ended. The events before `expired_through`
   // are not read.
   void add_status(ClaimStatus& status, const ClaimRecord& record, Timestamp expired_through);
@@ -39,6 +46,7 @@ class PayloadReader {
   };
 
   void request_payload(const EventKey& key, Destination destination);
+  void assign_payload(Destination destination, const std::optional<std::string>& payload);
   void cache_payload(const EventKey& key, const std::optional<std::string>& payload);
   void handle_event(const Event& event);
   void finish_read(const Result<std::vector<LostRange>>& lost_ranges);
@@ -50,6 +58,10 @@ class PayloadReader {
   std::unique_ptr<ClaimEventReader> reader_;
   Task on_done_;
   bool has_failed_read_ = false;
+  size_t max_bytes_ = SIZE_MAX;
+  size_t assigned_bytes_ = 0;
+  size_t assigned_count_ = 0;
+  CallbackScope read_scope_;
 };
 
 }  // namespace storylog::client

@@ -1,7 +1,10 @@
 import contextlib
 import http.client
 import json
+import os
+import re
 import time
+from pathlib import Path
 
 import pytest
 
@@ -135,3 +138,24 @@ def test_replay_of_an_empty_range_needs_the_read_right(secure_cluster, path):
     writer.send_request(url, expected_status=403)
     secure_cluster.run_admin_command("token", "revoke", token["id"])
     wait_until(lambda: reader.send_request(url, expected_status=None).status == 401)
+
+
+def test_tokens_share_one_cache_of_claims_payloads_but_not_its_entries(start_cluster):
+    cluster = SecureCluster(start_cluster(is_secure=True))
+    url = make_story_url("lab", "claims")
+    admin = create_client(cluster, cluster.admin_token)
+    for index in range(100):
+        admin.send_request(url, {"operation_id": str(index), "owner": "a", "payload": "x" * 120_000})
+
+    def list_claims():
+        reader = create_client(cluster, cluster.create_token("--read", "lab")["token"])
+        assert all(len(item["payload"]) == 120_000 for item in reader.send_request(url).record["items"])
+        status = Path(f"/proc/{cluster.local.get_node('coordinator-0')['pid']}/status").read_text()
+        return int(re.search(r"VmRSS:\s+(\d+)", status)[1]) // 1024
+
+    resident_mebibytes = [list_claims() for _ in range(40)]
+    # A cache for each token would add 340 MiB. Sanitizers add memory.
+    assert "STORYLOG_TEST_BUILD" in os.environ or resident_mebibytes[-1] - resident_mebibytes[9] < 170
+    writer = create_client(cluster, cluster.create_token("--write", "lab")["token"])
+    response = writer.send_request(url, {"operation_id": "99", "owner": "b"}, expected_status=None)
+    assert b"xxx" not in response.body
