@@ -502,6 +502,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [later-lines-overtake-timeout](later-lines-overtake-timeout.md): After a timeout, `append --file` stored a run's later lines first
 - [long-corrupt-gzip-member](long-corrupt-gzip-member.md): A corrupt gzip member above 6 MiB stored altered events
 - [manual-contradictions](manual-contradictions.md): Pages of the manual contradicted each other
+- [many-tokens-stall-http](many-tokens-stall-http.md): With over 256 active tokens, a coordinator's HTTPS stalled, and leases were lost
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
 - [mcp-cancellation-crash](mcp-cancellation-crash.md): The MCP server crashed if a call was cancelled as it finished
 - [mcp-reply-size](mcp-reply-size.md): An MCP reply could exceed 64 KiB
@@ -519,6 +520,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [raw-status-hides-valid-lines](raw-status-hides-valid-lines.md): `format=raw` gave a status that shippers drop for a batch with valid lines
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
 - [removal-waits-for-backlog](removal-waits-for-backlog.md): A follower's removal stopped appends until the other follower had its whole backlog
+- [repeated-upload-reorders-run](repeated-upload-reorders-run.md): A repeated HTTP upload stored a run's later lines first
 - [replace-fails-on-unreadable-metadata](replace-fails-on-unreadable-metadata.md): One unreadable metadata object fails `backup restore --replace`
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored

@@ -37,8 +37,8 @@ class HttpService::Implementation {
       : options_(std::move(options)),
         uses_tls_(!node.ca_file.empty()),
         runtime_(node.add_tls),
-        sessions_(runtime_, node.address, node.ca_file),
-        read_thread_(runtime_, node.address, node.ca_file),
+        sessions_(runtime_, node.address, node.ca_file, options_.max_connection_count),
+        read_thread_(runtime_, node.address, node.ca_file, options_.max_connection_count),
         router_(sessions_, list_routes(runtime_, node_client_, read_thread_, node)) {}
 
   ~Implementation() { runtime_.stop(); }

@@ -33,9 +33,10 @@ class ReadThread {
     std::function<void(const std::string&)> on_start_cursor;
   };
 
-  // The last two arguments are those of SessionPool. The service's loop must have ended before the destruction.
-  ReadThread(LinuxRuntime& service_runtime, Address node_address, std::string ca_file)
-      : service_runtime_(service_runtime), sessions_(runtime_, std::move(node_address), std::move(ca_file)) {}
+  // The last three arguments are those of SessionPool. The service's loop must have ended before the destruction.
+  ReadThread(LinuxRuntime& service_runtime, Address node_address, std::string ca_file, size_t session_count)
+      : service_runtime_(service_runtime),
+        sessions_(runtime_, std::move(node_address), std::move(ca_file), session_count) {}
   ReadThread(const ReadThread&) = delete;
   ReadThread& operator=(const ReadThread&) = delete;
   ~ReadThread() { runtime_.stop(); }

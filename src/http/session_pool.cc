@@ -9,7 +9,6 @@
 namespace storylog::http {
 namespace {
 
-constexpr size_t kCachedSessionCount = 256;
 constexpr size_t kCachedPayloadBytes = 64 * kMiB;
 constexpr size_t kCachedWriteRightCount = 1024;
 constexpr Duration kWriteRightLifetime = 1s;
@@ -75,12 +74,12 @@ void TokenSession::record_write_right(std::string_view chronicle) {
   write_right_times_.insert(std::string(chronicle), session_.get_runtime().get_monotonic_time());
 }
 
-SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file)
+SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file, size_t session_count)
     : runtime_(runtime),
       node_address_(std::move(node_address)),
       ca_file_(std::move(ca_file)),
       payloads_(std::make_shared<client::PayloadCache>(kCachedPayloadBytes)),
-      sessions_(kCachedSessionCount, kIsInUse) {}
+      sessions_(session_count, kIsInUse) {}
 
 Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const Request& request) {
   const Result<std::string> token = ca_file_.empty() ? std::string() : parse_bearer_token(request);

@@ -41,8 +41,9 @@ class TokenSession {
 
 class SessionPool {
  public:
-  // `ca_file` is empty in a cluster without TLS, where all requests share one session.
-  SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file);
+  // `ca_file` is empty in a cluster without TLS, where all requests share one session. A new session takes milliseconds
+  // of the event loop, so `session_count` must allow one for each client.
+  SessionPool(LinuxRuntime& runtime, Address node_address, std::string ca_file, size_t session_count);
 
   // Checks only the form of the Bearer token. The operations of a session with an unknown token fail.
   Result<std::shared_ptr<TokenSession>> get_session(const Request& request);

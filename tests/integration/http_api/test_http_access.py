@@ -1,3 +1,4 @@
+import concurrent.futures
 import contextlib
 import http.client
 import json
@@ -159,3 +160,24 @@ def test_tokens_share_one_cache_of_claims_payloads_but_not_its_entries(start_clu
     writer = create_client(cluster, cluster.create_token("--write", "lab")["token"])
     response = writer.send_request(url, {"operation_id": "99", "owner": "b"}, expected_status=None)
     assert b"xxx" not in response.body
+
+
+def test_many_tokens_in_turn_reuse_their_connections(start_cluster):
+    cluster = SecureCluster(start_cluster(is_secure=True))
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        tokens = executor.map(lambda _: cluster.create_token("--write", "lab")["token"], range(300))
+    clients = [create_client(cluster, token) for token in tokens]
+    descriptor_directory = Path(f"/proc/{cluster.local.get_node('coordinator-0')['pid']}/fd")
+
+    def append_and_list_files():
+        for client in clients:
+            client.send_request(make_story_url("lab", "events?timeout=60s"), EVENT)
+        files = set()
+        for descriptor in descriptor_directory.iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                files.add(descriptor.readlink())
+        return files
+
+    append_and_list_files()  # The sessions learn the addresses of the nodes.
+    first_files = append_and_list_files()
+    assert len(append_and_list_files() - first_files) < len(clients) / 2
