@@ -125,7 +125,9 @@ void ArchiveSource::target_latest_events(size_t thread_count) {
       runs.merge_table(std::exchange(opened->targets, nullptr)->runs);
       listed_steps.push_back(opened);
     }
-    runs = *decode_run_table(encode_run_table(runs));  // Frees the text of the merged tables.
+    Result<RunTable> compacted = decode_run_table(encode_run_table(runs));  // Frees the text of the merged tables.
+    if (!compacted) return;  // With too many runs, each step reads all of its blocks.
+    runs = std::move(*compacted);
   }
   const auto targets = std::make_shared<const ReadTargets>(make_latest_targets(std::move(runs)));
   for (Step* step : listed_steps) step->targets = targets;

@@ -21,6 +21,7 @@ struct MergerOptions {
   uint64_t thread_count = 4;
   uint64_t disk_reserve_bytes = 512 * kMiB;
   uint64_t read_slice_bytes = kMiB;
+  uint64_t memory_budget_bytes = 1024 * kMiB;  // For every four of `thread_count`. Only tests change it.
   // A story's id index is divided once its filters are too large to load into a keeper. Only tests change these.
   uint64_t min_sliced_id_count = uint64_t{1} << 26;
   uint64_t ids_per_second_per_slice = 25'000;

@@ -5,6 +5,9 @@
 #include "merger/files/mirror_barrier.h"
 #include "merger/files/segment_fetcher.h"
 #include "merger/files/upload_waiter.h"
+#include "merger/read/chronicle_directory.h"
+#include "merger/read/fair_worker_pool.h"
+#include "merger/read/memory_budget.h"
 #include "merger/read/run_table_loader.h"
 
 namespace storylog {
@@ -22,6 +25,11 @@ struct Tiers : MergerContext {
   UploadWaiter upload_waiter{*this, directory, archive};
   SegmentFetcher fetcher{*this, directory, local_files, archive};
   RunTableLoader run_tables{runtime, fetcher};
+  MemoryBudget memory{options.memory_budget_bytes * std::max<size_t>(options.thread_count / 4, 1)};
+  ChronicleDirectory chronicles{*this};
+  FairWorkerPool decode_jobs{runtime, fetcher.get_decode_pool(), 2 * options.thread_count, chronicles.get_lookup()};
+  FairWorkerPool plan_jobs{runtime, run_tables.get_worker_pool(), RunTableLoader::kThreadCount,
+                           chronicles.get_lookup()};
   Catalog catalog{runtime, metadata};
   SegmentLocator locator{catalog, std::bind_front(&SegmentFetcher::fetch_manifest, &fetcher)};
 };

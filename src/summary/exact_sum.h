@@ -14,6 +14,7 @@ class ExactSum {
   void add_value(double value);
   // Rounds to the nearest double, with ties to even. Zero is positive.
   double round_sum() const;
+  size_t get_heap_bytes() const { return limbs_.size() * sizeof(uint64_t); }
 
   void append_encoding(std::string& column) const;
   // Adds the sum that append_encoding has written. Throws if it is malformed.

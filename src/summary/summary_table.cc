@@ -5,7 +5,9 @@
 #include "core/event_record.h"
 #include "core/format.h"
 #include "core/hash.h"
+#include "core/units.h"
 #include "storage/segment/columns.h"
+#include "storage/segment/filter_matcher.h"
 
 namespace storylog {
 namespace {
@@ -40,6 +42,15 @@ SummaryTable::SummaryTable(SummaryQuery query, bool groups_by_story)
 void SummaryTable::add_field(std::string path) {
   query_.fields.push_back(std::move(path));
   columns_.emplace_back();
+}
+
+void SummaryTable::charge_memory(size_t size_bytes) {
+  constexpr size_t kMinAnnouncedBytes = 16 * kKiB;
+  charged_bytes_ += size_bytes;
+  if (charged_bytes_ <= announced_bytes_ || !memory_guard_) return;
+  const size_t added_bytes = std::max(charged_bytes_ - announced_bytes_, kMinAnnouncedBytes);
+  memory_guard_(added_bytes);
+  announced_bytes_ += added_bytes;
 }
 
 void SummaryTable::select_story(std::string_view path) {
@@ -77,6 +88,7 @@ size_t SummaryTable::find_or_insert_group(const GroupKey& key) {
   for (size_t slot_index = hash;; ++slot_index) {
     uint32_t& slot = slots_[slot_index & (slots_.size() - 1)];
     if (slot == 0) {
+      charge_memory(sizeof(Group) + sizeof(StoredKey) + key.kind.size() + key.run_id.size());
       keys_.push_back({hash, key_text_.size(), key.bucket_start, key.story_index,
                        static_cast<uint16_t>(key.kind.size()), static_cast<uint16_t>(key.run_id.size())});
       key_text_.append(key.kind).append(key.run_id);
@@ -89,6 +101,7 @@ size_t SummaryTable::find_or_insert_group(const GroupKey& key) {
 }
 
 void SummaryTable::grow_slots() {
+  charge_memory(3 * slots_.size() * sizeof(uint32_t));
   slots_.assign(std::max<size_t>(16, 4 * slots_.size()), 0);
   for (size_t group_index = 0; group_index < keys_.size(); ++group_index) {
     size_t slot_index = keys_[group_index].hash;
@@ -110,7 +123,10 @@ const FieldAggregate& SummaryTable::get_aggregate(size_t group_index, size_t fie
 
 FieldAggregate& SummaryTable::get_mutable_aggregate(size_t group_index, size_t field_index) {
   std::vector<FieldAggregate>& column = columns_[field_index];
-  if (group_index >= column.size()) column.resize(groups_.size());
+  if (group_index >= column.size()) {
+    charge_memory((groups_.size() - column.size()) * sizeof(FieldAggregate));
+    column.resize(groups_.size());
+  }
   return column[group_index];
 }
 
@@ -124,7 +140,9 @@ void SummaryTable::add_value(size_t group_index, size_t field_index, double valu
   FieldAggregate& aggregate = get_mutable_aggregate(group_index, field_index);
   const EventOrder order{timestamp, story_index_, rank};
   add_extremes(aggregate, {1, value, value, value, value, order, order});
+  const size_t previous_bytes = aggregate.sum.get_heap_bytes();
   aggregate.sum.add_value(value);
+  charge_memory(aggregate.sum.get_heap_bytes() - previous_bytes);
 }
 
 void SummaryTable::add_non_finite_value(size_t group_index, size_t field_index, Timestamp timestamp, uint32_t rank) {
@@ -207,7 +225,12 @@ Result<void> SummaryTable::add_encoding(std::string_view groups, std::span<const
     std::string kind;
     std::string run_id;
     Group group{.first_timestamp = {}};
-    for (uint64_t group_count = reader.read_varint(); group_count > 0; --group_count) {
+    const uint64_t group_count = reader.read_varint();
+    if (group_count > groups.size()) throw std::out_of_range("it has fewer groups than it declares");
+    charge_memory(group_count * sizeof(EncodedGroup));
+    encoded_groups.reserve(group_count);
+    FilterMatcher matcher(filter);
+    while (encoded_groups.size() < group_count) {
       read_text(reader, kind);
       read_text(reader, run_id);
       group.count = reader.read_varint();
@@ -217,12 +240,15 @@ Result<void> SummaryTable::add_encoding(std::string_view groups, std::span<const
           get_bucket_start(group.last_timestamp, query_.bucket))
         throw std::out_of_range("a group spans several buckets");
       encoded_groups.push_back(
-          {group, matches_filter(filter, kind, run_id) ? add_group(kind, run_id, group) : kFilteredGroup});
+          {group, matcher.matches_event(kind, run_id) ? add_group(kind, run_id, group) : kFilteredGroup});
     }
     for (size_t field_index = 0; field_index < columns.size(); ++field_index) {
       if (!columns[field_index].empty()) add_encoded_column(columns[field_index], field_index, encoded_groups);
     }
+    release_memory(group_count * sizeof(EncodedGroup));
     return {};
+  } catch (const MemoryLimitError&) {
+    throw;
   } catch (const std::exception& exception) {
     return make_error(ErrorCode::kDataLoss, "malformed summary table: {}", exception.what());
   }
@@ -240,6 +266,7 @@ void SummaryTable::add_encoded_column(std::string_view encoding, size_t field_in
     if (added.count == 0) continue;
     FieldAggregate& target =
         target_index == kFilteredGroup ? discarded : get_mutable_aggregate(target_index, field_index);
+    const size_t previous_bytes = target.sum.get_heap_bytes();
     added.first = added.last = added.min = added.max = read_double(reader);
     added.first_order = added.last_order = read_order(group.first_timestamp);
     if (added.count == 1) {
@@ -249,6 +276,7 @@ void SummaryTable::add_encoded_column(std::string_view encoding, size_t field_in
       for (double* value : {&added.last, &added.min, &added.max}) *value = read_double(reader);
       target.sum.add_encoding(reader);
     }
+    charge_memory(target.sum.get_heap_bytes() - previous_bytes);
     add_extremes(target, added);
   }
   while (!reader.is_at_end()) {

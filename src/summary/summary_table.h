@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
+#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +40,11 @@ struct FieldAggregate : FieldExtremes {
   EventOrder non_finite_order{Timestamp::min()};  // Of the last value that is NaN or infinite. It is not counted.
 };
 
+// Thrown by a SummaryTable::MemoryGuard, and by the addition that has called it. The table then has any content.
+struct MemoryLimitError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Aggregates events by group. The content depends only on the set of events: not on their order, and not on which of
 // them were added through the encoding of another table. Not thread-safe.
 class SummaryTable {
@@ -58,10 +65,17 @@ class SummaryTable {
     Timestamp last_timestamp = Timestamp::min();
   };
 
+  // Is called before the table allocates `added_bytes` more than it has announced so far.
+  using MemoryGuard = std::function<void(size_t added_bytes)>;
+
   explicit SummaryTable(SummaryQuery query, bool groups_by_story = false);
 
   const SummaryQuery& get_query() const { return query_; }
   void add_field(std::string path);
+  void set_memory_guard(MemoryGuard guard) { memory_guard_ = std::move(guard); }
+  // For buffers that an addition needs besides the table. The first one calls the guard.
+  void charge_memory(size_t size_bytes);
+  void release_memory(size_t size_bytes) { charged_bytes_ -= size_bytes; }
   // The following additions belong to this story. A table of a single story needs no call.
   void select_story(std::string_view path);
 
@@ -127,6 +141,9 @@ class SummaryTable {
   std::vector<std::vector<FieldAggregate>> columns_;  // By field and group. One may be shorter than `groups_`.
   Timestamp first_timestamp_ = Timestamp::max();
   Timestamp last_timestamp_ = Timestamp::min();
+  MemoryGuard memory_guard_;
+  size_t charged_bytes_ = 0;
+  size_t announced_bytes_ = 0;
 };
 
 // Returns the start of the interval of length `bucket` that has `timestamp`, or the epoch if `bucket` is zero.

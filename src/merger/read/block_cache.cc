@@ -15,8 +15,8 @@ std::pair<SegmentFileId, uint64_t> make_block_key(const Extent& extent, const Se
 
 }  // namespace
 
-BlockCache::BlockCache(SegmentFetcher& fetcher, const LossMonitor& losses)
-    : fetcher_(fetcher), losses_(losses), blocks_(kCapacityBytes) {}
+BlockCache::BlockCache(SegmentFetcher& fetcher, FairWorkerPool& decode_jobs, const LossMonitor& losses)
+    : fetcher_(fetcher), decode_jobs_(decode_jobs), losses_(losses), blocks_(kCapacityBytes) {}
 
 std::optional<std::string> BlockCache::find_blocks(const Extent& extent, const BlockRead& read) {
   const MonotonicTime min_fetch_time = losses_.get_min_fetch_time();
@@ -41,11 +41,15 @@ void BlockCache::add_segment(const Extent& extent, const SegmentIndex& index, st
   }
 }
 
-void BlockCache::fetch_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback) {
+void BlockCache::fetch_verified_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback) {
   const auto verify_blocks = [read](std::string bytes) -> Result<std::string> {
     if (auto valid = verify_block_read(read, bytes); !valid) return valid.error();
     return bytes;
   };
+  fetcher_.fetch_ranges<std::string>(extent, read.ranges, verify_blocks, std::move(callback), DecodeThread::kEventLoop);
+}
+
+void BlockCache::fetch_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback) {
   const auto send_request = [=, this](const Callback<std::string>& on_done) {
     const auto on_fetched = [=, this](Result<std::string> bytes) {
       if (!bytes) return on_done(bytes.error());
@@ -56,7 +60,7 @@ void BlockCache::fetch_blocks(const Extent& extent, const BlockRead& read, Callb
       }
       on_done(std::move(bytes));
     };
-    fetcher_.fetch_ranges<std::string>(extent, read.ranges, verify_blocks, on_fetched, DecodeThread::kEventLoop);
+    fetch_verified_blocks(extent, read, on_fetched);
   };
   std::vector<BlockKey> keys;
   keys.reserve(read.blocks.size());

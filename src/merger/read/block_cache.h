@@ -7,6 +7,7 @@
 
 #include "core/lru_cache.h"
 #include "merger/files/segment_fetcher.h"
+#include "merger/read/fair_worker_pool.h"
 #include "runtime/request_coalescer.h"
 #include "storage/segment/segment_reader.h"
 
@@ -18,7 +19,7 @@ class LossMonitor;
 // A key includes the checksum, so an entry cannot become outdated, but its file can be lost; see LossMonitor.
 class BlockCache {
  public:
-  BlockCache(SegmentFetcher& fetcher, const LossMonitor& losses);
+  BlockCache(SegmentFetcher& fetcher, FairWorkerPool& decode_jobs, const LossMonitor& losses);
 
   // Returns the concatenation of read.ranges, or nothing if a block is not cached.
   std::optional<std::string> find_blocks(const Extent& extent, const BlockRead& read);
@@ -27,18 +28,20 @@ class BlockCache {
 
   // Like SegmentFetcher::fetch_ranges for read.ranges, with `decode` on a worker thread.
   template <typename T>
-  void decode_blocks(const Extent& extent, const BlockRead& read, std::function<Result<T>(std::string)> decode,
-                     Callback<T> callback) {
-    auto on_loaded = [this, decode, callback](Result<std::string> bytes) {
+  void decode_blocks(const JobOwner& owner, const Extent& extent, const BlockRead& read,
+                     std::function<Result<T>(std::string)> decode, Callback<T> callback) {
+    auto on_loaded = [this, owner, decode, callback](Result<std::string> bytes) {
       if (!bytes) return callback(bytes.error());
-      fetcher_.get_decode_pool().compute_result(
-          [decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); }, callback);
+      decode_jobs_.compute_result<T>(
+          owner, [decode, bytes = std::move(*bytes)]() mutable { return decode(std::move(bytes)); }, callback);
     };
     if (std::optional<std::string> bytes = find_blocks(extent, read)) return on_loaded(std::move(*bytes));
     // The holder's page cache has a merged file.
-    if (!extent.is_archived()) return fetcher_.fetch_ranges<T>(extent, read.ranges, std::move(decode), callback);
-    fetch_blocks(extent, read, std::move(on_loaded));
+    extent.is_archived() ? fetch_blocks(extent, read, std::move(on_loaded))
+                         : fetch_verified_blocks(extent, read, std::move(on_loaded));
   }
+  // Yields the concatenation of read.ranges, without the cache.
+  void fetch_verified_blocks(const Extent& extent, const BlockRead& read, Callback<std::string> callback);
 
  private:
   using BlockKey = std::pair<SegmentFileId, uint64_t>;  // The file and the block's checksum.
@@ -51,6 +54,7 @@ class BlockCache {
   void add_block(const Extent& extent, const SegmentBlock& block, std::string_view bytes);
 
   SegmentFetcher& fetcher_;
+  FairWorkerPool& decode_jobs_;
   const LossMonitor& losses_;
   LruCache<BlockKey, Entry> blocks_;
   RequestCoalescer<std::vector<BlockKey>, std::string> fetches_;

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "core/coverage.h"
+#include "core/resource_share.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/run_table.h"
 
@@ -11,19 +13,47 @@ namespace {
 constexpr size_t kRoundExtentCount = 32;
 // A scan fetches such a segment with one request, which its table would also take.
 constexpr uint64_t kMaxScannedSegmentBytes = 16 * kKiB;
+// About half a million runs with short ids.
+constexpr size_t kMaxPlanRunTableBytes = 32 * kMiB;
+// While a plan is built, each run can also be a range in two TimeSets.
+constexpr size_t kPlanSizeFactor = 4;
+
+struct MergedTables {
+  size_t table_count = 0;
+  std::string table;
+};
+
+// Merges tables[0] with as many of the next ones as `memory` can grow for. Counts only the latter.
+Result<MergedTables> merge_leading_tables(std::span<const std::string> tables, const EventFilter& filter,
+                                          MemoryReservation& memory) {
+  for (size_t table_count = tables.size() - 1; table_count > 0; table_count /= 2) {
+    const size_t max_bytes = std::min(kMaxPlanRunTableBytes, memory.get_max_size_bytes() / kPlanSizeFactor);
+    Result<std::string> table = merge_run_tables(tables.first(1 + table_count), filter, max_bytes);
+    if (!table) return table.error();
+    if (table->empty()) continue;
+    const Result<size_t> decoded_bytes = measure_run_table(*table);
+    if (!decoded_bytes) return decoded_bytes.error();
+    if (memory.try_grow(compute_free_amount(kPlanSizeFactor * *decoded_bytes, memory.get_size_bytes())))
+      return MergedTables{table_count, std::move(*table)};
+  }
+  return MergedTables();
+}
 
 // Visits the extents in rounds, earliest first. A manifest whose run table does not suffice is replaced by its extents.
 class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
  public:
-  ExtentScanner(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback)
+  ExtentScanner(Tiers& tiers, JobOwner owner, const ReadTierRequest& request, const CatalogRecord& record,
+                Freshness freshness, MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback)
       : tiers_(tiers),
+        owner_(std::move(owner)),
         request_(request),
         freshness_(freshness),
         deadline_(deadline),
         readable_from_(readable_from),
         callback_(std::move(callback)),
-        extent_scan_{.end = std::min(request.end, record.merged_through), .run_table = encode_run_table({})} {
+        extent_scan_{.end = std::min(request.end, record.merged_through),
+                     .run_table = encode_run_table({}),
+                     .memory = std::make_shared<MemoryReservation>(tiers.memory)} {
     add_extents(record.extents);
   }
 
@@ -44,6 +74,12 @@ class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
   }
 
  private:
+  struct LoadedTable {
+    TimeRange range;
+    std::string table;
+    MemoryReservationPointer memory;
+  };
+
   bool selects_latest() const { return request_.selection.mode == SelectionMode::kLatest; }
   // Otherwise the scan itself reads the tables of the segments that it reaches.
   bool needs_segment_table(const Extent& extent) const {
@@ -103,7 +139,12 @@ class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
     extent_scan_.unlisted_times.add_range(extent.start, extent.end);
   }
 
-  void add_table(const Extent& extent, const std::string& table) { loaded_tables_.emplace(extent.start, table); }
+  void add_table(const Extent& extent, const std::string& table) {
+    auto memory = std::make_shared<MemoryReservation>(tiers_.memory);
+    if (table.empty() || !memory->try_grow(table.size()))
+      return extent_scan_.unlisted_times.add_range(extent.start, extent.end);
+    loaded_tables_.emplace(extent.start, LoadedTable{{extent.start, extent.end}, table, std::move(memory)});
+  }
 
   Result<void> handle_failure(const Extent& extent, const Error& error) {
     if (error.code != ErrorCode::kDataLoss || freshness_ == Freshness::kCached) return error;
@@ -114,18 +155,36 @@ class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
 
   void finish_round() {
     // The scan may end at the first pending extent, and a later table would then hide the latest events before it.
-    std::vector<std::string> tables;
+    std::vector<LoadedTable> loaded;
     while (!loaded_tables_.empty() &&
            (pending_extents_.empty() || loaded_tables_.begin()->first < pending_extents_.begin()->first))
-      tables.push_back(std::move(loaded_tables_.extract(loaded_tables_.begin()).mapped()));
-    if (tables.empty()) return tiers_.runtime.post_task([self = shared_from_this()] { self->start_round(); });
-    tables.push_back(std::move(extent_scan_.run_table));
-    tiers_.run_tables.merge_tables(std::move(tables), request_.filter,
-                                   [self = shared_from_this()](Result<std::string> table) {
-                                     if (!table) return self->callback_(table.error());
-                                     self->extent_scan_.run_table = std::move(*table);
-                                     self->start_round();
-                                   });
+      loaded.push_back(std::move(loaded_tables_.extract(loaded_tables_.begin()).mapped()));
+    if (loaded.empty()) return tiers_.runtime.post_task([self = shared_from_this()] { self->start_round(); });
+    std::vector<std::string> tables{extent_scan_.run_table};
+    for (LoadedTable& entry : loaded) tables.push_back(std::move(entry.table));
+    tiers_.plan_jobs.compute_result<MergedTables>(
+        owner_,
+        [tables = std::move(tables), filter = request_.filter, memory = extent_scan_.memory] {
+          return merge_leading_tables(tables, filter, *memory);
+        },
+        [self = shared_from_this(), loaded](Result<MergedTables> merged) {
+          merged ? self->add_merged_tables(loaded, std::move(*merged)) : self->callback_(merged.error());
+        });
+  }
+
+  void add_merged_tables(const std::vector<LoadedTable>& loaded, MergedTables merged) {
+    if (merged.table_count > 0) {
+      extent_scan_.run_table = std::move(merged.table);
+      has_merged_tables_ = true;
+    }
+    if (merged.table_count == loaded.size()) return start_round();
+    STORYLOG_COVER("merger.plan_ended_at_run_table");
+    // The next plan tries the omitted table again, unless it is too large by itself.
+    const TimeRange omitted = loaded[merged.table_count].range;
+    if (!has_merged_tables_) extent_scan_.unlisted_times.add_range(omitted.start, omitted.end);
+    extent_scan_.end = std::min(extent_scan_.end, has_merged_tables_ ? omitted.start : omitted.end);
+    pending_extents_.clear();
+    finish_extent_scan();
   }
 
   void finish_extent_scan() {
@@ -136,6 +195,7 @@ class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
   }
 
   Tiers& tiers_;
+  const JobOwner owner_;
   const ReadTierRequest request_;
   const Freshness freshness_;
   const MonotonicTime deadline_;
@@ -143,14 +203,16 @@ class ExtentScanner : public std::enable_shared_from_this<ExtentScanner> {
   Callback<ExtentScan> callback_;
   ExtentScan extent_scan_;
   std::map<Timestamp, Extent> pending_extents_;     // By start.
-  std::map<Timestamp, std::string> loaded_tables_;  // Not merged yet.
+  std::map<Timestamp, LoadedTable> loaded_tables_;  // Not merged yet.
+  bool has_merged_tables_ = false;
 };
 
 }  // namespace
 
-void scan_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                  MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback) {
-  std::make_shared<ExtentScanner>(tiers, request, record, freshness, deadline, readable_from, std::move(callback))
+void scan_extents(Tiers& tiers, const JobOwner& owner, const ReadTierRequest& request, const CatalogRecord& record,
+                  Freshness freshness, MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback) {
+  std::make_shared<ExtentScanner>(tiers, owner, request, record, freshness, deadline, readable_from,
+                                  std::move(callback))
       ->start_round();
 }
 

@@ -16,13 +16,14 @@ struct ExtentScan {
   TimeSet unlisted_times;
   // A scan must visit these, because it reports them: lost ranges, and events outside the request's tier.
   TimeSet reported_times;
-  std::vector<Extent> listed_manifests;  // Those that end at or before `end`, and whose runs are in `run_table`.
+  std::vector<Extent> listed_manifests;  // Those that end at or before `end`, and have a run table.
+  MemoryReservationPointer memory;       // For a plan with the decoded `run_table`.
 };
 
 // Scans the request's range, or a prefix that is not empty if that takes until `deadline` or has very many runs.
 // Requires that `record` has the request's position. With Freshness::kCurrent, unreadable extents are unlisted times.
 // The extents below `readable_from` stay unlisted, except for manifests that may list a loss.
-void scan_extents(Tiers& tiers, const ReadTierRequest& request, const CatalogRecord& record, Freshness freshness,
-                  MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback);
+void scan_extents(Tiers& tiers, const JobOwner& owner, const ReadTierRequest& request, const CatalogRecord& record,
+                  Freshness freshness, MonotonicTime deadline, Timestamp readable_from, Callback<ExtentScan> callback);
 
 }  // namespace storylog

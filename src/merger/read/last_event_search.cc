@@ -74,7 +74,7 @@ class EventCounter : public std::enable_shared_from_this<EventCounter> {
       self->event_count_ += *count;
       self->continue_before(std::min(start, self->request_.end));
     };
-    segments_.get_blocks().decode_blocks<size_t>(extent_, read, count_events, on_counted);
+    segments_.get_blocks().decode_blocks<size_t>({request_.story}, extent_, read, count_events, on_counted);
   }
 
   void handle_failure(const Error& error, Timestamp start) {

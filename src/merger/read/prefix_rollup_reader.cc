@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "merger/files/pack_key.h"
 #include "merger/files/prefix_rollup.h"
+#include "storage/segment/filter_matcher.h"
 
 namespace storylog {
 namespace {
@@ -14,8 +15,9 @@ constexpr size_t kEntryOverheadBytes = 200;
 TierPage make_page(const ReadTierRequest& request, std::string_view rollup_records, Timestamp end) {
   TierPage page{.next_position = {end}};
   std::string records;
+  FilterMatcher matcher(request.filter);
   for (const EventView event : EventRecords(rollup_records)) {
-    if (is_before(event, request.position) || !matches_filter(request.filter, event.kind, event.run_id)) continue;
+    if (is_before(event, request.position) || !matcher.matches_event(event.kind, event.run_id)) continue;
     if (!records.empty() && records.size() + event.get_record_size() > request.max_bytes) {
       page.next_position = get_position_before(event);
       break;

@@ -14,7 +14,8 @@ constexpr size_t kMaxArchiveLoadCount = 32;
 // More would only queue at a holder's disk, ahead of the reads of repairs.
 constexpr size_t kMaxMergedLoadCount = 4;
 constexpr size_t kDerivationConcurrency = 2;
-constexpr size_t kMergeThreadCount = 2;
+// Of the compressed tables of a segment's parts. Reading the segment then costs little more than merging them.
+constexpr size_t kMaxDerivedBytes = 8 * kMiB;
 // This much is fetched together with the index, which is often the table or the whole segment.
 constexpr uint64_t kReadAheadBytes = 16 * kKiB;
 
@@ -22,11 +23,6 @@ struct SegmentTail {
   SegmentIndex index;
   std::string run_table;  // Empty if it needs another read.
 };
-
-Result<std::string> verify_run_table(std::string bytes) {
-  if (auto valid = verify_sealed_bytes(bytes); !valid) return valid.error();
-  return bytes;
-}
 
 Result<SegmentTail> decode_tail(StoryId story, const Extent& extent, std::string bytes) {
   Result<SegmentIndex> index = decode_segment_index(bytes, story, extent);
@@ -45,23 +41,30 @@ Result<SegmentTail> decode_tail(StoryId story, const Extent& extent, std::string
 
 }  // namespace
 
+Result<std::string> verify_run_table(std::string bytes) {
+  if (auto valid = verify_sealed_bytes(bytes); !valid) return valid.error();
+  return bytes;
+}
+
 RunTableLoader::RunTableLoader(Runtime& runtime, SegmentFetcher& fetcher)
     : runtime_(runtime),
       fetcher_(fetcher),
       tables_(kCapacityBytes),
       archive_loads_(kMaxArchiveLoadCount),
       merged_loads_(kMaxMergedLoadCount),
-      merge_pool_(runtime.create_worker_pool("run-table", kMergeThreadCount)) {}
+      merge_pool_(runtime.create_worker_pool("run-table", kThreadCount)) {}
 
 void RunTableLoader::load_table(StoryId story, const Extent& extent, Timestamp end, Callback<std::string> callback) {
   end = std::min(end, extent.end);
   if (!extent.file || end <= extent.empty_through)
     return post_result(runtime_, std::move(callback), encode_run_table({}));
   const Key key(extent.file, extent.bytes.offset, end);
-  if (const std::string* table = tables_.find(key)) return post_result(runtime_, std::move(callback), *table);
+  if (const SharedBytes* cached = tables_.find(key))
+    return runtime_.post_task(
+        [callback = std::move(callback), table = *cached] { callback(std::string(table.view())); });
   const auto send_request = [=, this](const Callback<std::string>& on_loaded) {
     fetch_table(story, extent, end, [this, key, on_loaded](const Result<std::string>& table) {
-      if (table) tables_.insert(key, *table, table->size() + kEntryOverheadBytes);
+      if (table) tables_.insert(key, SharedBytes(std::string(*table)), table->size() + kEntryOverheadBytes);
       on_loaded(table);
     });
   };
@@ -88,16 +91,20 @@ void RunTableLoader::derive_table(const Extent& extent, const SegmentIndex& inde
   const auto reads =
       std::make_shared<const std::vector<BlockRead>>(split_oversized_reads(plan_block_reads(index, {.end = end})));
   const auto tables = std::make_shared<std::vector<std::string>>();
+  const auto derived_bytes = std::make_shared<size_t>();
   const auto derive_part = [=, this](size_t read_index, const Callback<void>& on_done) {
+    if (*derived_bytes > kMaxDerivedBytes) return post_result(runtime_, on_done, Result<void>());
     const auto decode = [=](const std::string& bytes) { return derive_run_table((*reads)[read_index], bytes, end); };
     fetcher_.fetch_ranges<std::string>(extent, (*reads)[read_index].ranges, decode, [=](Result<std::string> table) {
       if (!table) return on_done(table.error());
+      *derived_bytes += table->size();
       tables->push_back(std::move(*table));
       on_done({});
     });
   };
   run_operations(runtime_, reads->size(), kDerivationConcurrency, derive_part, [=, this](const Result<void>& derived) {
-    derived ? merge_tables(std::move(*tables), {}, callback) : callback(derived.error());
+    if (!derived) return callback(derived.error());
+    *derived_bytes > kMaxDerivedBytes ? callback(std::string()) : merge_tables(std::move(*tables), {}, callback);
   });
 }
 

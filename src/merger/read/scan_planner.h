@@ -18,6 +18,7 @@ struct ScanPlan {
   TimeSet times;  // The union of the targets.
   IdTimes id_times;
   RollupsByEnd rollups;  // They replace the segments of their ranges, which end at or before `end`.
+  MemoryReservationPointer memory;
 };
 using ScanPlanPointer = std::shared_ptr<const ScanPlan>;
 
@@ -38,10 +39,12 @@ class ScanPlanner {
   static bool needs_plan(const ReadTierRequest& request);
   // Returns false if a plan without the archive is worth an attempt.
   static bool needs_archive(const ReadTierRequest& request, const CatalogRecord& record);
-  void plan_scan(const ReadTierRequest& request, bool may_read_archive, const Callback<PlanOutcome>& callback);
+  void plan_scan(const JobOwner& owner, const ReadTierRequest& request, bool may_read_archive,
+                 const Callback<PlanOutcome>& callback);
 
  private:
   struct Attempt {
+    JobOwner owner;
     ReadTierRequest request;
     Freshness freshness;
     MonotonicTime deadline;
@@ -50,10 +53,16 @@ class ScanPlanner {
     Timestamp readable_from;  // The attempt reads no extent below it.
   };
   using AttemptPointer = std::shared_ptr<Attempt>;
+  struct DecodedRuns {
+    RunTable table;  // Empty unless the request selects the latest events.
+    TimeSet times;
+  };
 
-  void start_attempt(const ReadTierRequest& request, bool may_read_archive, Freshness freshness,
+  void start_attempt(const JobOwner& owner, const ReadTierRequest& request, bool may_read_archive, Freshness freshness,
                      const Callback<PlanOutcome>& callback);
-  void find_targets(const AttemptPointer& attempt, const ExtentScan& extent_scan);
+  static Result<DecodedRuns> decode_runs(std::string_view table, bool selects_latest, Timestamp start);
+  void start_decoding(const AttemptPointer& attempt, const ExtentScan& extent_scan);
+  void find_targets(const AttemptPointer& attempt, const ExtentScan& extent_scan, DecodedRuns runs);
   static void finish_plan(Attempt& attempt);
 
   Tiers& tiers_;

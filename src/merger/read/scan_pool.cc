@@ -27,7 +27,7 @@ constexpr Duration kMaxVouchedRunDuration = 3s;
 ScanPool::ScanPool(Tiers& tiers, const LossMonitor& losses)
     : tiers_(tiers),
       losses_(losses),
-      segments_(tiers.fetcher, losses),
+      segments_(tiers.fetcher, tiers.decode_jobs, losses),
       merged_summaries_(tiers.runtime, kSummarySlotCount, kMaxQueuedCallCount),
       archive_summaries_(tiers.runtime, kSummarySlotCount, kMaxQueuedCallCount),
       merged_plans_(tiers.runtime, kMergedSlotCount, kMaxQueuedCallCount),
@@ -43,6 +43,9 @@ ScanPool::ScanPool(Tiers& tiers, const LossMonitor& losses)
 
 // The wait for a catalog record occupies no slot, so that it does not delay the stories whose records are cached.
 void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback, ReadTicketPointer ticket) {
+  // A FilterMatcher would otherwise sort them for each block.
+  std::ranges::sort(request.filter.kinds);
+  std::ranges::sort(request.filter.run_ids);
   const CatalogRecordPointer cached = tiers_.catalog.find_newest_record(request.story);
   // A selection can omit more events if its plan covers the whole range.
   const bool needs_whole_range = (request.selection.mode != SelectionMode::kAll || request.summary) &&
@@ -53,6 +56,8 @@ void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback, R
     return post_result(tiers_.runtime, std::move(callback),
                        make_error(ErrorCode::kOverloaded, "{} tier reads wait for the catalog", refresh_count_));
   }
+  ticket->chronicle_key =
+      tiers_.chronicles.find_key(request.story, /*starts_lookup=*/calls_.size() >= kSummarySlotCount);
   const auto call = calls_.insert(calls_.end(), {std::move(request), std::move(callback), std::move(ticket)});
   if (is_cached) return plan_call(call);
   ++refresh_count_;
@@ -79,6 +84,11 @@ bool ScanPool::is_making_progress(const ReadTicket& ticket) const {
                                    (is_summary && summarizer_.get_last_progress_time() > now - kMaxProgressAge);
   if (ticket.start_time) return has_shared_progress && now - *ticket.start_time < kMaxVouchedRunDuration;
   return has_shared_progress || ticket.queue->get_last_success_time() > now - kMaxProgressAge;
+}
+
+JobOwner ScanPool::create_job_owner(const Call& call) const {
+  return {call.request.story,
+          [this, ticket = call.ticket] { return ticket->cancel_time <= tiers_.get_monotonic_time(); }};
 }
 
 void ScanPool::plan_call(CallIterator call) {
@@ -121,7 +131,7 @@ void ScanPool::queue_summary(CallIterator call) {
     if (!slot) return finish_call(call, slot.error());
     const CatalogRecordPointer record = tiers_.catalog.find_newest_record(call->request.story);
     if (record && record->expired_through <= start && start < record->merged_through)
-      return summarizer_.summarize_page(call->request, record, on_page);
+      return summarizer_.summarize_page(create_job_owner(*call), call->request, record, on_page);
     post_result(tiers_.runtime, Callback<TierPage>(on_page),
                 Error{ErrorCode::kUnavailable, "the record lacks the position"});
   };
@@ -146,7 +156,8 @@ void ScanPool::queue_plan(CallIterator call, bool uses_archive) {
     queue_scan(call);
   };
   (uses_archive ? archive_plans_ : merged_plans_).request_slot(call->ticket, [=, this](const Result<void>& slot) {
-    slot ? planner_.plan_scan(call->request, uses_archive, on_planned) : finish_call(call, slot.error());
+    slot ? planner_.plan_scan(create_job_owner(*call), call->request, uses_archive, on_planned)
+         : finish_call(call, slot.error());
   });
 }
 
@@ -235,7 +246,8 @@ void ScanPool::handle_page(CallIterator call, Result<TierPage> page) {
     }
     page = Error{ErrorCode::kUnavailable, page.error().message};
   }
-  if (page && page->next_position.timestamp < call->scan->get_end() && !page->slices) {
+  if (page && page->next_position.timestamp < call->scan->get_end() && !page->slices &&
+      !create_job_owner(*call).is_cancelled()) {
     idle_scans_.push_front({std::move(call->scan), call->scan_start_time, tiers_.runtime.get_monotonic_time()});
     evict_idle_scans();
   }

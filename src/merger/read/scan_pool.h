@@ -49,6 +49,8 @@ class ScanPool {
     MonotonicTime used_at;
   };
 
+  // Its jobs are cancelled once no client waits for the call.
+  JobOwner create_job_owner(const Call& call) const;
   void plan_call(CallIterator call);
   void queue_prefix_rollup(CallIterator call, const CatalogRecordPointer& record, const Extent& pack);
   void queue_summary(CallIterator call);

@@ -29,8 +29,8 @@ size_t estimate_memory_bytes(const SegmentIndex& index, const Extent& extent) {
 
 }  // namespace
 
-SegmentCache::SegmentCache(SegmentFetcher& fetcher, const LossMonitor& losses)
-    : fetcher_(fetcher), blocks_(fetcher, losses), indexes_(kCapacityBytes) {}
+SegmentCache::SegmentCache(SegmentFetcher& fetcher, FairWorkerPool& decode_jobs, const LossMonitor& losses)
+    : fetcher_(fetcher), blocks_(fetcher, decode_jobs, losses), indexes_(kCapacityBytes) {}
 
 bool SegmentCache::is_fetched_whole(const Extent& extent) {
   return extent.bytes.size_bytes <= kMaxWholeSegmentBytes * (extent.is_archived() ? kArchiveSizeFactor : 1);

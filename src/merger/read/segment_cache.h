@@ -13,7 +13,7 @@ class SegmentCache {
  public:
   using IndexPointer = std::shared_ptr<const SegmentIndex>;
 
-  SegmentCache(SegmentFetcher& fetcher, const LossMonitor& losses);
+  SegmentCache(SegmentFetcher& fetcher, FairWorkerPool& decode_jobs, const LossMonitor& losses);
 
   // Returns whether load_index fetches the whole segment, and adds its blocks to the block cache.
   static bool is_fetched_whole(const Extent& extent);

@@ -9,6 +9,7 @@ namespace storylog {
 namespace {
 
 constexpr size_t kMaxWindowSize = 32;
+constexpr size_t kSaturatedJobCount = 32;
 
 SharedBytes concatenate_parts(const std::vector<SharedBytes>& parts) {
   if (parts.size() == 1) return parts.front();
@@ -67,8 +68,13 @@ bool TierScan::can_serve(const ReadTierRequest& request) const {
 
 // The read-ahead of hundreds of idle scans would also delay repairs, which share the fetcher.
 size_t TierScan::get_usable_window_size() const {
-  if (!tiers_.fetcher.is_saturated(reads_archive_)) return window_size_;
+  if (!tiers_.fetcher.is_saturated(reads_archive_) && tiers_.decode_jobs.get_queued_count() < kSaturatedJobCount)
+    return window_size_;
   return callback_ ? 1 : 0;
+}
+
+JobOwner TierScan::create_job_owner() const {
+  return {request_.story, [observer = scope_.create_observer()] { return observer.expired(); }};
 }
 
 void TierScan::advance_pipeline() {
@@ -194,15 +200,18 @@ void TierScan::plan_reads(const std::shared_ptr<PendingSegment>& segment,
     return;
   }
   STORYLOG_COVER("merger.run_table_filtered");
-  const auto plan_with_table = [index = *index, query = segment->query](const std::string& table) {
-    return plan_run_reads(*index, *query, table);
-  };
   const auto on_planned = [this, segment, reads = std::move(reads)](const Result<std::vector<BlockRead>>& run_reads) {
     segment->plan = run_reads ? *run_reads : reads;
     advance_pipeline();
   };
-  tiers_.fetcher.fetch_ranges<std::vector<BlockRead>>(segment->extent, {(*index)->run_table}, plan_with_table,
-                                                      scope_.bind(on_planned));
+  const auto on_fetched = [this, index = *index, query = segment->query, on_planned](Result<std::string> table) {
+    if (!table) return on_planned(table.error());
+    tiers_.decode_jobs.compute_result<std::vector<BlockRead>>(
+        create_job_owner(), [index, query, table = std::move(*table)] { return plan_run_reads(*index, *query, table); },
+        scope_.bind(on_planned));
+  };
+  tiers_.fetcher.fetch_ranges<std::string>(segment->extent, {(*index)->run_table}, verify_run_table,
+                                           scope_.bind(on_fetched), DecodeThread::kEventLoop);
 }
 
 void TierScan::queue_planned_reads() {
@@ -231,23 +240,33 @@ std::optional<ReadContent> TierScan::read_without_io(const PendingRead& read) {
   return content ? std::optional(std::move(*content)) : std::nullopt;
 }
 
+void TierScan::remove_found_ids(std::string_view records) {
+  for (const EventView event : EventRecords(records)) {
+    const auto [first, last] = missing_ids_.equal_range(event.operation_id);
+    const auto id =
+        std::find_if(first, last, [&](const auto& entry) { return entry.second.contains(event.timestamp); });
+    if (id != last) missing_ids_.erase(id);
+  }
+}
+
+bool TierScan::reserve_read_ahead(PendingRead& read) const {
+  if (tiers_.memory.is_half_used()) return false;
+  read.memory = std::make_shared<MemoryReservation>(tiers_.memory);
+  return read.memory->try_grow(read.get_size_bytes());
+}
+
 void TierScan::start_reads() {
   size_t size_bytes = 0;
   for (size_t index = 0; index < std::min(get_usable_window_size(), reads_.size()) && size_bytes < kMaxReadAheadBytes;
        ++index) {
     const std::shared_ptr<PendingRead>& read = reads_[index];
     size_bytes += read->get_size_bytes();
-    if (read->content || std::exchange(read->is_started, true)) continue;
+    if (read->content || read->is_started) continue;
+    if ((index > 0 || !callback_) && !reserve_read_ahead(*read)) return;
+    read->is_started = true;
     buffered_bytes_ += read->get_size_bytes();
     const auto on_fetched = [this, read](Result<ReadContent> content) {
-      if (content && !missing_ids_.empty()) {
-        for (const EventView event : EventRecords(content->records.view_records())) {
-          const auto [first, last] = missing_ids_.equal_range(event.operation_id);
-          const auto id =
-              std::find_if(first, last, [&](const auto& entry) { return entry.second.contains(event.timestamp); });
-          if (id != last) missing_ids_.erase(id);
-        }
-      }
+      if (content && !missing_ids_.empty()) remove_found_ids(content->records.view_records());
       read->content = std::move(content);
       advance_pipeline();
     };
@@ -270,7 +289,7 @@ void TierScan::start_reads() {
       tiers_.fetcher.fetch_ranges<ReadContent>(read->extent, read->blocks.ranges, std::move(decode),
                                                scope_.bind(on_fetched), DecodeThread::kEventLoop);
     } else {
-      cache_.get_blocks().decode_blocks<ReadContent>(read->extent, read->blocks, std::move(decode),
+      cache_.get_blocks().decode_blocks<ReadContent>(create_job_owner(), read->extent, read->blocks, std::move(decode),
                                                      scope_.bind(on_fetched));
     }
   }
@@ -290,7 +309,8 @@ void TierScan::fetch_window(const std::shared_ptr<PendingRead>& read, const Call
   // A window starts at an event, or is the first one, so it needs at least one part.
   const BlockRead* part = read->decoder->get_next_part();
   STORYLOG_CHECK(part != nullptr);
-  tiers_.fetcher.fetch_ranges<OptionalWindow>(read->extent, part->ranges, add_part, scope_.bind(on_added));
+  cache_.get_blocks().decode_blocks<OptionalWindow>(create_job_owner(), read->extent, *part, add_part,
+                                                    scope_.bind(on_added));
 }
 
 void TierScan::deliver_page() {

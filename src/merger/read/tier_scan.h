@@ -70,12 +70,15 @@ class TierScan {
     std::optional<Result<ReadContent>> content;
     bool is_started = false;
     std::shared_ptr<WindowDecoder> decoder;  // Of an oversized read that has been started.
+    MemoryReservationPointer memory;         // Of a read-ahead. The pool's slots bound the reads for which pages wait.
 
     size_t get_size_bytes() const { return std::min(blocks.record_bytes, WindowDecoder::kWindowBytes); }
   };
 
   Timestamp get_last_needed_end() const { return plan_ ? plan_->times.find_previous_end(end_) : end_; }
   size_t get_usable_window_size() const;
+  // Its jobs end with the scan.
+  JobOwner create_job_owner() const;
   void advance_pipeline();
   void locate_segments();
   void add_planned_rollups();
@@ -88,6 +91,8 @@ class TierScan {
   bool may_need_range(Timestamp start, Timestamp end) const;
   void queue_planned_reads();
   std::optional<ReadContent> read_without_io(const PendingRead& read);
+  void remove_found_ids(std::string_view records);
+  [[nodiscard]] bool reserve_read_ahead(PendingRead& read) const;
   void start_reads();
   // Fetches the parts that the current window of an oversized read needs.
   void fetch_window(const std::shared_ptr<PendingRead>& read, const Callback<ReadContent>& callback);

@@ -55,16 +55,25 @@ std::optional<SectionList> select_sections(const StatisticsIndex& index, const S
 Result<void> add_sections(SummaryTable& table, std::span<const ByteRange> sections, std::string_view bytes,
                           const EventFilter& filter) {
   std::vector<std::string> contents;
+  size_t content_bytes = 0;
   for (const ByteRange& section : sections) {
     const std::string_view sealed = bytes.substr(0, section.size_bytes);
     bytes.remove_prefix(sealed.size());
-    Result<std::string> content = section.size_bytes == 0 ? std::string() : unseal_bytes(sealed);
+    Result<std::string> content = std::string();
+    if (section.size_bytes > 0) {
+      if (auto valid = verify_sealed_bytes(sealed); !valid) return valid;
+      const size_t max_bytes = kMaxStatisticsBytes - content_bytes;
+      table.charge_memory(std::min(get_sealed_content_size(sealed), max_bytes));
+      content = unseal_bytes(sealed, max_bytes);
+    }
     if (!content) return content.error();
+    content_bytes += content->size();
     contents.push_back(std::move(*content));
     if (contents.size() <= table.get_query().fields.size()) continue;
     const std::vector<std::string_view> columns(contents.begin() + 1, contents.end());
     if (auto added = table.add_encoding(contents.front(), columns, filter); !added) return added;
     contents.clear();
+    table.release_memory(std::exchange(content_bytes, 0));
   }
   return {};
 }

@@ -18,6 +18,8 @@ namespace storylog {
 constexpr size_t kStatisticsPrefixBytes = 4096;
 // A scan reads a segment of up to this size with one request, so its statistics are not stored.
 constexpr size_t kMaxDerivedPackBytes = 128 * kKiB;
+// Of all sections of an object, before compression.
+constexpr size_t kMaxStatisticsBytes = 64 * kMiB;
 
 // Each range is that of a sealed section, relative to the end of the index.
 struct KindStatistics {

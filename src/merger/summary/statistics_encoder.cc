@@ -16,10 +16,17 @@ constexpr size_t kMaxColumnCount = 64;  // Of each kind.
 constexpr size_t kMaxKindCount = 256;
 constexpr std::array<Duration, 4> kCells = {1min, 1h, 24h, 0ns};
 constexpr size_t kMaxMemoryBytes = 256 * kMiB;
-// These three are sizes before compression.
+// A draft is coarsened only between events or children, and is given up if it reaches this size meanwhile.
+constexpr size_t kMaxPeakMemoryBytes = 384 * kMiB;
+constexpr size_t kEventsPerMemoryCheck = 4096;
+// These two are sizes before compression.
 constexpr size_t kNegligibleBytes = 16 * kKiB;
 constexpr size_t kMaxBytesWithCells = 8 * kMiB;
-constexpr size_t kMaxStatisticsBytes = 64 * kMiB;
+
+// Unlike another MemoryLimitError, it would recur in a later attempt.
+struct DraftSizeError : MemoryLimitError {
+  using MemoryLimitError::MemoryLimitError;
+};
 
 SummaryTable create_table(std::vector<std::string> paths, Duration cell) {
   return SummaryTable({std::move(paths), /*groups_by_kind=*/true, /*groups_by_run_id=*/true, cell});
@@ -39,14 +46,21 @@ class StatisticsDraft {
     bool lacks_paths = false;  // Besides those that `aggregator` has refused.
   };
 
-  explicit StatisticsDraft(size_t cell_index = 0) : cell_index_(cell_index) {}
+  explicit StatisticsDraft(const MemoryBudget& budget, size_t cell_index = 0)
+      : budget_(budget), memory_(std::make_shared<MemoryReservation>(budget)), cell_index_(cell_index) {}
 
   // Returns null if the draft has too many kinds. `paths` applies only to a new kind.
   Kind* find_or_add_kind(std::string_view name, const std::vector<std::string>& paths = {}) {
     auto kind = kinds_.find(name);
-    if (kind == kinds_.end() && kinds_.size() < kMaxKindCount)
-      kind =
-          kinds_.emplace(name, Kind{EventAggregator(create_table(paths, kCells[cell_index_]), kMaxColumnCount)}).first;
+    if (kind == kinds_.end() && kinds_.size() < kMaxKindCount) {
+      SummaryTable table = create_table(paths, kCells[cell_index_]);
+      table.set_memory_guard([memory = memory_](size_t added_bytes) {
+        if (memory->get_size_bytes() + added_bytes > kMaxPeakMemoryBytes)
+          throw DraftSizeError("the statistics are too large");
+        if (!memory->try_grow(added_bytes)) throw MemoryLimitError("the merger's memory budget is used up");
+      });
+      kind = kinds_.emplace(name, Kind{EventAggregator(std::move(table), kMaxColumnCount)}).first;
+    }
     return kind == kinds_.end() ? nullptr : &kind->second;
   }
 
@@ -103,7 +117,7 @@ class StatisticsDraft {
   }
 
   StatisticsDraft copy_with_cell(size_t cell_index) const {
-    StatisticsDraft copy(cell_index);
+    StatisticsDraft copy(budget_, cell_index);
     for (const auto& [name, kind] : kinds_) {
       const SummaryTable& table = kind.aggregator.get_table();
       Kind& target = *copy.find_or_add_kind(name, table.get_query().fields);
@@ -114,6 +128,8 @@ class StatisticsDraft {
     return copy;
   }
 
+  MemoryBudget budget_;
+  MemoryReservationPointer memory_;
   size_t cell_index_;
   std::map<std::string, Kind, std::less<>> kinds_;
 };
@@ -125,15 +141,20 @@ Result<bool> add_blocks(StatisticsDraft& draft, const EncodedSegment& segment, c
   for (const ByteRange& range : read.ranges) bytes += get_section(segment.bytes, range);
   StatisticsDraft::Kind* kind = nullptr;
   std::string_view kind_name;
-  bool has_too_many_kinds = false;
+  bool is_too_large = false;
+  size_t event_count = 0;
   const auto add_event = [&](const EventView& event, uint32_t rank) {
+    if (is_too_large) return;
     if (kind == nullptr || event.kind != kind_name) kind = draft.find_or_add_kind(kind_name = event.kind);
-    has_too_many_kinds |= kind == nullptr;
+    is_too_large = kind == nullptr;
     if (kind != nullptr) kind->aggregator.add_event(event, rank);
+    if (is_too_large || ++event_count % kEventsPerMemoryCheck != 0) return;
+    is_too_large = !draft.limit_memory();
+    kind = nullptr;
   };
   if (auto visited = visit_block_events(read, bytes, {}, /*needs_payloads=*/true, add_event); !visited)
     return visited.error();
-  return !has_too_many_kinds && draft.limit_memory();
+  return !is_too_large && draft.limit_memory();
 }
 
 // Adds the kind with the paths whose values every child knows. Returns false if the draft has too many kinds.
@@ -170,10 +191,9 @@ Result<void> add_child(StatisticsDraft& draft, const StatisticsIndex& index, std
   return {};
 }
 
-}  // namespace
-
-Result<std::string> encode_pack_statistics(const Extent& pack, std::span<const EncodedSegment> segments) {
-  StatisticsDraft draft;
+Result<std::string> derive_object(const Extent& pack, std::span<const EncodedSegment> segments,
+                                  const MemoryBudget& budget) {
+  StatisticsDraft draft(budget);
   for (const EncodedSegment& segment : segments) {
     for (const BlockRead& read : plan_block_reads(segment.index, {})) {
       const Result<bool> is_added = add_blocks(draft, segment, read);
@@ -184,8 +204,8 @@ Result<std::string> encode_pack_statistics(const Extent& pack, std::span<const E
   return draft.encode_object(pack);
 }
 
-Result<std::string> encode_manifest_statistics(const Extent& manifest, std::span<const Extent> extents,
-                                               std::span<const std::string> children) {
+Result<std::string> join_objects(const Extent& manifest, std::span<const Extent> extents,
+                                 std::span<const std::string> children, const MemoryBudget& budget) {
   STORYLOG_CHECK(extents.size() == children.size());
   std::vector<StatisticsIndex> indexes;
   size_t cell_index = 0;
@@ -201,7 +221,7 @@ Result<std::string> encode_manifest_statistics(const Extent& manifest, std::span
   for (const StatisticsIndex& index : indexes) {
     for (const KindStatistics& kind : index.kinds) kinds[kind.kind].push_back(&kind);
   }
-  StatisticsDraft draft(cell_index);
+  StatisticsDraft draft(budget, cell_index);
   for (const auto& [name, parts] : kinds) {
     if (!add_joined_kind(draft, name, parts)) return encode_omitted_statistics(manifest);
   }
@@ -211,6 +231,28 @@ Result<std::string> encode_manifest_statistics(const Extent& manifest, std::span
     if (!draft.limit_memory()) return encode_omitted_statistics(manifest);
   }
   return draft.encode_object(manifest);
+}
+
+Result<std::string> catch_memory_errors(const Extent& pack, const std::function<Result<std::string>()>& encode_object) {
+  try {
+    return encode_object();
+  } catch (const DraftSizeError&) {
+    return encode_omitted_statistics(pack);
+  } catch (const MemoryLimitError& error) {
+    return Error{ErrorCode::kOverloaded, error.what()};
+  }
+}
+
+}  // namespace
+
+Result<std::string> encode_pack_statistics(const Extent& pack, std::span<const EncodedSegment> segments,
+                                           const MemoryBudget& budget) {
+  return catch_memory_errors(pack, [&] { return derive_object(pack, segments, budget); });
+}
+
+Result<std::string> encode_manifest_statistics(const Extent& manifest, std::span<const Extent> extents,
+                                               std::span<const std::string> children, const MemoryBudget& budget) {
+  return catch_memory_errors(manifest, [&] { return join_objects(manifest, extents, children, budget); });
 }
 
 std::string encode_omitted_statistics(const Extent& pack) {

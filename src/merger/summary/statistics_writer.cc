@@ -31,7 +31,8 @@ StatisticsWriter::StatisticsWriter(Tiers& tiers, StatisticsReader& reader)
 void StatisticsWriter::add_pack(const Extent& pack, SegmentListPointer segments) {
   if (!has_stored_statistics(pack) || pack.is_lost || added_bytes_ + pack.bytes.size_bytes > kMaxAddedBytes) return;
   added_bytes_ += pack.bytes.size_bytes;
-  pool_->compute_result([pack, segments = std::move(segments)] { return encode_pack_statistics(pack, *segments); },
+  pool_->compute_result([pack, segments = std::move(segments),
+                         budget = tiers_.memory] { return encode_pack_statistics(pack, *segments, budget); },
                         [this, pack](Result<std::string> object) {
                           added_bytes_ -= pack.bytes.size_bytes;
                           upload_statistics(
@@ -90,8 +91,8 @@ void StatisticsWriter::derive_statistics(const Extent& pack, const Callback<std:
   tiers_.fetcher.fetch_segment(pack.pack_story, pack, [this, pack, callback](Result<EncodedSegment> segment) {
     if (!segment) return callback(segment.error());
     pool_->compute_result(
-        [pack, segment = std::move(*segment)] {
-          return encode_pack_statistics(pack, {&segment, 1});
+        [pack, segment = std::move(*segment), budget = tiers_.memory] {
+          return encode_pack_statistics(pack, {&segment, 1}, budget);
         },
         callback);
   });
@@ -128,7 +129,9 @@ void StatisticsWriter::join_children(const Extent& manifest, const std::vector<E
     const bool replaces_children = object && !decode_statistics_index(manifest, *object)->is_omitted;
     upload_statistics(manifest, replaces_children ? on_uploaded : callback, std::move(object));
   };
-  pool_->compute_result([=] { return encode_manifest_statistics(manifest, children, *objects); }, on_joined);
+  pool_->compute_result(
+      [=, budget = tiers_.memory] { return encode_manifest_statistics(manifest, children, *objects, budget); },
+      on_joined);
 }
 
 void StatisticsWriter::upload_statistics(const Extent& pack, const Callback<void>& callback,

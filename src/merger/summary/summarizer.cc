@@ -21,6 +21,10 @@ constexpr size_t kMaxFetchedBytes = 8 * kMiB;
 // A page takes no further part after this time, or once its tables have this size.
 constexpr Duration kMaxPageDuration = 1s;
 constexpr size_t kMaxTableBytes = 32 * kMiB;
+// If some row groups add more than this to a table, their events are cheaper to send than their summary.
+constexpr size_t kMaxBlockJobBytes = 32 * kMiB;
+// A table's vectors have spare capacity, and it is encoded at the end.
+constexpr size_t kTableSizeFactor = 2;
 constexpr size_t kMaxPartialSummaryBytes = kMaxMessageBytes - 4 * kMiB;
 
 using AggregatorPointer = std::shared_ptr<EventAggregator>;
@@ -34,9 +38,28 @@ struct Part {
   std::optional<Result<SharedBytes>> bytes;
 };
 
-Result<std::string> join_tables(const std::vector<AggregatorPointer>& aggregators) {
-  if (aggregators.empty()) return std::string();
+// Lets a table grow by up to `max_bytes`, while `memory` can.
+SummaryTable::MemoryGuard create_memory_guard(MemoryReservationPointer memory, size_t max_bytes = SIZE_MAX) {
+  return [memory = std::move(memory), max_bytes](size_t added_bytes) mutable {
+    if (added_bytes > max_bytes || !memory->try_grow(kTableSizeFactor * added_bytes))
+      throw MemoryLimitError("the summary has too many groups for the merger's memory");
+    max_bytes -= added_bytes;
+  };
+}
+
+template <typename Function>
+std::invoke_result_t<Function> catch_memory_error(const Function& run_job) {
+  try {
+    return run_job();
+  } catch (const MemoryLimitError& error) {
+    return Error{ErrorCode::kOverloaded, error.what()};
+  }
+}
+
+Result<std::string> join_tables(const std::vector<AggregatorPointer>& aggregators,
+                                const MemoryReservationPointer& memory) {
   SummaryTable& table = aggregators.front()->get_table();
+  table.set_memory_guard(create_memory_guard(memory));
   for (size_t index = 1; index < aggregators.size(); ++index) {
     const Result<void> added = add_summary_table(table, encode_summary_table(aggregators[index]->get_table()));
     if (!added) return added.error();
@@ -51,10 +74,11 @@ Result<std::string> join_tables(const std::vector<AggregatorPointer>& aggregator
 // Fetches parts concurrently, and gives them to the aggregators in time order, so those always hold a prefix.
 class Summarizer::PageBuilder : public std::enable_shared_from_this<PageBuilder> {
  public:
-  PageBuilder(Summarizer& owner, ReadTierRequest request, CatalogRecordPointer record, SummaryPlan plan,
-              Callback<TierPage> callback)
+  PageBuilder(Summarizer& owner, JobOwner job_owner, ReadTierRequest request, CatalogRecordPointer record,
+              SummaryPlan plan, Callback<TierPage> callback)
       : owner_(owner),
         tiers_(owner.tiers_),
+        job_owner_(std::move(job_owner)),
         request_(std::move(request)),
         record_(std::move(record)),
         callback_(std::move(callback)),
@@ -135,15 +159,29 @@ class Summarizer::PageBuilder : public std::enable_shared_from_this<PageBuilder>
   void end_page_at(Timestamp end) { end_ = std::min(end_, end); }
   bool needs_part(size_t index) const { return index < parts_.size() && parts_[index].start < end_ && !error_; }
 
+  bool is_full() const {
+    const size_t size_bytes = memory_->get_size_bytes();
+    return size_bytes > kTableSizeFactor * kMaxTableBytes || tiers_.get_monotonic_time() >= deadline_ ||
+           (size_bytes > MemoryBudget::kMaxSmallReservationBytes && tiers_.memory.is_half_used());
+  }
+
+  // Decides whether the part's job runs, once it has waited for a thread.
+  bool confirm_part(size_t index) {
+    if (index >= started_part_count_ && ((index > 0 && is_full()) || job_owner_.is_cancelled()))
+      end_page_at(parts_[index].start);
+    if (!needs_part(index)) return false;
+    started_part_count_ = std::max(started_part_count_, index + 1);
+    return true;
+  }
+
   void advance_page() {
     if (!callback_) return;
     while (needs_part(next_part_index_) && parts_[next_part_index_].bytes) {
       const Part& part = parts_[next_part_index_];
-      const bool is_full = table_bytes_ > kMaxTableBytes || tiers_.get_monotonic_time() >= deadline_;
-      if (!*part.bytes || (is_full && next_part_index_ > 0)) {
+      if (!*part.bytes || (is_full() && next_part_index_ > 0)) {
         end_page_at(part.start);
       } else if (running_job_count_ < max_aggregator_count_) {
-        start_job(parts_[next_part_index_++]);
+        start_job(next_part_index_++);
       } else {
         break;
       }
@@ -174,13 +212,16 @@ class Summarizer::PageBuilder : public std::enable_shared_from_this<PageBuilder>
                                              DecodeThread::kEventLoop);
   }
 
-  void start_job(Part& part) {
+  void start_job(size_t part_index) {
+    Part& part = parts_[part_index];
     if (idle_aggregators_.empty())
       idle_aggregators_.push_back(std::make_shared<EventAggregator>(SummaryTable(*request_.summary)));
     const AggregatorPointer aggregator = std::move(idle_aggregators_.back());
     idle_aggregators_.pop_back();
     const SummarySource& source = sources_[part.source_index];
     if (source.statistics) STORYLOG_COVER("merger.statistics_read");
+    aggregator->get_table().set_memory_guard(
+        create_memory_guard(memory_, source.statistics ? SIZE_MAX : kMaxBlockJobBytes));
     auto add_part = [aggregator, query = query_, sections = source.sections, read = std::move(part.blocks),
                      bytes = std::exchange(**part.bytes, {})] {
       SummaryTable& table = aggregator->get_table();
@@ -190,41 +231,64 @@ class Summarizer::PageBuilder : public std::enable_shared_from_this<PageBuilder>
     };
     ++running_job_count_;
     fetched_bytes_ -= part.size_bytes;
-    const size_t previous_bytes = aggregator->get_table().estimate_memory_bytes();
-    owner_.pool_->compute_result(std::move(add_part), [self = shared_from_this(), aggregator, previous_bytes,
-                                                       &source](const Result<void>& added) {
+    const auto self = shared_from_this();
+    const auto on_added = [self, aggregator, &part, &source](const Result<void>& added) {
       --self->running_job_count_;
       self->owner_.last_progress_time_ = self->tiers_.get_monotonic_time();
-      self->table_bytes_ += aggregator->get_table().estimate_memory_bytes() - previous_bytes;
       self->idle_aggregators_.push_back(aggregator);
-      if (!added) self->error_ = added.error();
-      if (!added && source.statistics) self->owner_.statistics_.report_failure(source.extent, added.error());
+      // A job that was not confirmed is kUnavailable, and has added nothing.
+      if (!added && added.error().code != ErrorCode::kUnavailable) self->handle_failure(part, source, added.error());
       self->advance_page();
-    });
+    };
+    owner_.jobs_.compute_result<void>(
+        {request_.story, [self, part_index] { return !self->confirm_part(part_index); }},
+        [add_part = std::move(add_part)] { return catch_memory_error(add_part); }, on_added);
+  }
+
+  void handle_failure(const Part& part, const SummarySource& source, const Error& error) {
+    error_ = error;
+    end_page_at(part.start);
+    if (source.statistics) owner_.statistics_.report_failure(source.extent, error);
   }
 
   void finish_page() {
     const Callback<TierPage> callback = std::exchange(callback_, {});
-    if (error_) return callback(*error_);
-    if (end_ <= request_.position.timestamp) return callback(Error{ErrorCode::kUnavailable, "the page needs a scan"});
+    std::vector<AggregatorPointer> aggregators = std::exchange(idle_aggregators_, {});
+    MemoryReservationPointer memory = std::move(memory_);
+    if (end_ <= request_.position.timestamp || (error_ && error_->code != ErrorCode::kOverloaded))
+      return callback(error_.value_or(Error{ErrorCode::kUnavailable, "the page needs a scan"}));
+    if (error_) {
+      STORYLOG_COVER("merger.summary_page_shortened");
+      // The tables have a part of what lies beyond `end_`.
+      ReadTierRequest prefix = request_;
+      prefix.end = end_;
+      prefix.accepts_slices = false;
+      return owner_.summarize_page(job_owner_, prefix, record_, callback);
+    }
     if (slices_) slices_->remove_slices_through(end_);
     TierPage page{.next_position = {end_}, .record = record_, .slices = std::move(slices_)};
-    if (idle_aggregators_.empty()) return callback(std::move(page));
-    owner_.pool_->compute_result(std::bind_front(join_tables, std::exchange(idle_aggregators_, {})),
-                                 [callback, page = std::move(page)](Result<std::string> record) mutable {
-                                   if (!record) return callback(record.error());
-                                   page.records = SharedBytes(std::move(*record));
-                                   callback(std::move(page));
-                                 });
+    if (aggregators.empty()) return callback(std::move(page));
+    // It frees memory, so it does not wait for its turn.
+    owner_.pool_->compute_result(
+        [aggregators = std::move(aggregators), memory = std::move(memory)] {
+          return catch_memory_error([&] { return join_tables(aggregators, memory); });
+        },
+        [callback, page = std::move(page)](Result<std::string> record) mutable {
+          if (!record) return callback(record.error());
+          page.records = SharedBytes(std::move(*record));
+          callback(std::move(page));
+        });
   }
 
   Summarizer& owner_;
   Tiers& tiers_;
+  const JobOwner job_owner_;
   const ReadTierRequest request_;
   const CatalogRecordPointer record_;
   Callback<TierPage> callback_;  // Empty once the page has all of its parts.
   std::vector<SummarySource> sources_;
-  Timestamp end_;  // Of the page. It only moves to the start of a part or source that no job has had.
+  Timestamp end_;  // Of the page. It only moves to the start of a part or source that no job has had, or whose job has
+                   // failed.
   const std::shared_ptr<const SegmentQuery> query_;
   std::optional<SliceList> slices_;
   std::vector<SegmentCache::IndexPointer> indexes_;  // Indexed like `sources_`. Null for a scan if it is unreadable.
@@ -235,7 +299,8 @@ class Summarizer::PageBuilder : public std::enable_shared_from_this<PageBuilder>
   std::vector<AggregatorPointer> idle_aggregators_;
   size_t max_aggregator_count_ = 1;
   size_t running_job_count_ = 0;
-  size_t table_bytes_ = 0;
+  size_t started_part_count_ = 0;  // No job of a later part has started.
+  MemoryReservationPointer memory_ = std::make_shared<MemoryReservation>(tiers_.memory);  // Of the tables.
   MonotonicTime deadline_;
   std::optional<Error> error_;  // Of a job, which may have left anything in its table.
 };
@@ -248,10 +313,10 @@ Summarizer::Summarizer(Tiers& tiers, SegmentCache& segments)
   pool_->lower_priority();
 }
 
-void Summarizer::summarize_page(const ReadTierRequest& request, const CatalogRecordPointer& record,
-                                Callback<TierPage> callback) {
+void Summarizer::summarize_page(const JobOwner& owner, const ReadTierRequest& request,
+                                const CatalogRecordPointer& record, Callback<TierPage> callback) {
   plan_summary(tiers_, statistics_, request, *record, [=, this](SummaryPlan plan) {
-    std::make_shared<PageBuilder>(*this, request, record, std::move(plan), callback)->start_page();
+    std::make_shared<PageBuilder>(*this, owner, request, record, std::move(plan), callback)->start_page();
   });
 }
 

@@ -6,6 +6,7 @@
 #include "core/operation_id.h"
 #include "core/zstd_frame.h"
 #include "storage/segment/columns.h"
+#include "storage/segment/filter_matcher.h"
 #include "storage/segment/header_prefetch.h"
 #include "storage/segment/sealed_record.h"
 
@@ -194,13 +195,14 @@ Result<size_t> decode_headers(std::string_view frame, uint32_t event_count, cons
   if (!columns) return Error{ErrorCode::kDataLoss, columns.error().message};
   try {
     HeaderDecoder decoder(*columns, buffer);
+    FilterMatcher matcher(filter);
     size_t record_bytes = 0;
     for (uint32_t index = 0; index < event_count; ++index) {
       const EventView& event = decoder.read_event();
       // Repeated text takes no space in `buffer`, but does in the event records.
       record_bytes += event.get_record_size();
       if (record_bytes > buffer.size()) throw std::out_of_range("the event records exceed record_bytes");
-      if (matches_filter(filter, event.kind, event.run_id)) events.push_back(event);
+      if (matcher.matches_event(event.kind, event.run_id)) events.push_back(event);
     }
     return decoder.get_payload_bytes();
   } catch (const std::exception& exception) {

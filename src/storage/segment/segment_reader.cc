@@ -5,6 +5,7 @@
 
 #include "core/units.h"
 #include "storage/segment/block_codec.h"
+#include "storage/segment/filter_matcher.h"
 #include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
@@ -46,12 +47,6 @@ Result<void> validate_sizes(const SegmentIndex& index, uint64_t segment_bytes) {
   return make_error(ErrorCode::kDataLoss, "the ranges in the segment index exceed size_bytes={}", segment_bytes);
 }
 
-bool may_match(const ValueBounds& bounds, const std::vector<std::string>& values) {
-  return values.empty() || std::ranges::any_of(values, [&](const std::string& value) {
-           return bounds.min <= value && value <= bounds.max;
-         });
-}
-
 std::vector<RunSpan> list_overlapping_spans(std::span<const RunSpan> spans, Timestamp start, Timestamp end) {
   std::vector<RunSpan> overlapping;
   std::ranges::copy_if(spans, std::back_inserter(overlapping),
@@ -59,10 +54,15 @@ std::vector<RunSpan> list_overlapping_spans(std::span<const RunSpan> spans, Time
   return overlapping;
 }
 
-bool may_hold_any_span(const SegmentBlock& block, std::span<const RunSpan> spans) {
-  return std::ranges::any_of(spans, [&](const RunSpan& span) {
-    return block.run_ids.min <= span.run_id && span.run_id <= block.run_ids.max && block.kinds.min <= span.kind &&
-           span.kind <= block.kinds.max;
+// The keys of `spans` ascend, and `times` is the range of the block's row group.
+bool may_hold_any_span(const SegmentBlock& block, TimeRange times, std::span<const RunSpan> spans) {
+  using Key = std::pair<std::string_view, std::string_view>;
+  const auto first = std::ranges::lower_bound(spans, Key(block.kinds.min, block.run_ids.min), {}, &RunSpan::get_key);
+  const auto last =
+      std::ranges::upper_bound(first, spans.end(), Key(block.kinds.max, block.run_ids.max), {}, &RunSpan::get_key);
+  return std::any_of(first, last, [&](const RunSpan& span) {
+    return span.start < times.end && times.start < span.end && block.run_ids.min <= span.run_id &&
+           span.run_id <= block.run_ids.max;
   });
 }
 
@@ -193,17 +193,18 @@ std::vector<BlockRead> plan_block_reads(const SegmentIndex& index, const Segment
   std::vector<BlockRead> reads(1);
   std::vector<RunSpan> segment_spans;
   if (query.targets) segment_spans = list_overlapping_spans(query.targets->runs.spans, index.start, index.end);
+  FilterMatcher matcher(query.filter);
   Timestamp next_start = index.start;
   for (const RowGroup& row_group : index.row_groups) {
     const Timestamp start = std::exchange(next_start, row_group.end);
     if (row_group.end <= query.start.timestamp) continue;
     if (is_full(reads.back())) reads.emplace_back();
     const bool needs_any_run = !query.targets || query.targets->times.overlaps_range(start, row_group.end);
-    const std::vector<RunSpan> spans = list_overlapping_spans(segment_spans, start, row_group.end);
     if (reads.back().blocks.empty()) reads.back().start = start;
     for (const SegmentBlock& block : row_group.blocks) {
-      if (may_match(block.kinds, query.filter.kinds) && may_match(block.run_ids, query.filter.run_ids) &&
-          (needs_any_run || may_hold_any_span(block, spans))) {
+      if (matcher.matches_any_kind(block.kinds.min, block.kinds.max) &&
+          matcher.matches_any_run_id(block.run_ids.min, block.run_ids.max) &&
+          (needs_any_run || may_hold_any_span(block, {start, row_group.end}, segment_spans))) {
         add_block(reads.back(), block);
       }
     }
@@ -244,6 +245,7 @@ bool should_read_run_table(const SegmentIndex& index, const SegmentQuery& query,
 Result<std::vector<BlockRead>> plan_run_reads(const SegmentIndex& index, const SegmentQuery& query,
                                               std::string_view run_table) {
   Result<RunTable> runs = decode_run_table(run_table, query.filter);
+  if (!runs && runs.error().code == ErrorCode::kOverloaded) return plan_block_reads(index, query);
   if (!runs) return runs.error();
   return plan_block_reads(
       index,

@@ -89,7 +89,7 @@ Result<std::string> decode_block_read(const BlockRead& read, std::string_view by
 
 // Returns the encoded run table of the read's events below `end`. It decompresses no payloads.
 Result<std::string> derive_run_table(const BlockRead& read, std::string_view bytes, Timestamp end);
-// Returns the encoded run table of whole segments.
+// Returns the encoded run table of whole segments, or an empty string if it is too large.
 Result<std::string> read_run_table(std::span<const EncodedSegment> segments);
 
 }  // namespace storylog

@@ -43,7 +43,7 @@ bool check_input(std::string_view input) {
     STORYLOG_CHECK(std::ranges::is_sorted(list_events(*records), {}, get_position_before));
   }
   const Result<std::string> run_table = read_run_table({&*segment, 1});
-  STORYLOG_CHECK(!run_table || decode_run_table(*run_table).has_value());
+  STORYLOG_CHECK(!run_table || run_table->empty() || decode_run_table(*run_table).has_value());
   return true;
 }
 

@@ -12,8 +12,9 @@ using testing::ElementsAre;
 // The queue has one slot and room for four reads. A read's name starts with that of its client.
 class FairQueueTest : public testing::Test {
  protected:
-  ReadTicketPointer add_read(const std::string& name) {
-    const auto ticket = std::make_shared<ReadTicket>(ReadTicket{&client_keys_[name.front()]});
+  ReadTicketPointer add_read(const std::string& name, ChronicleKey chronicle_key = 0) {
+    const auto ticket = std::make_shared<ReadTicket>(
+        ReadTicket{.client_key = &client_keys_[name.front()], .chronicle_key = chronicle_key});
     queue_.request_slot(ticket, [this, name, ticket](const Result<void>& slot) {
       (slot ? started_reads_ : rejected_reads_).push_back(name);
       if (slot) running_ticket_ = ticket;
@@ -46,6 +47,14 @@ TEST_F(FairQueueTest, AFullQueueRefusesTheClientWithTheMostReads) {
   finish_reads();
   EXPECT_THAT(started_reads_, ElementsAre("a1", "a2", "b1", "a3", "a4"));
   EXPECT_THAT(rejected_reads_, ElementsAre("a5", "a6"));
+}
+
+TEST_F(FairQueueTest, AChronicleGainsNothingByManyClients) {
+  for (const char* name : {"a1", "b1", "c1", "d1", "e1"}) add_read(name, 1);
+  for (const char* name : {"x1", "x2"}) add_read(name, 2);
+  finish_reads();
+  EXPECT_THAT(started_reads_, ElementsAre("a1", "d1", "x1", "e1", "x2"));
+  EXPECT_THAT(rejected_reads_, ElementsAre("b1", "c1"));
 }
 
 TEST_F(FairQueueTest, StartsNoAbandonedRead) {

@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "bench/events/event_generator.h"
 #include "core/operation_id.h"
 #include "core/units.h"
+#include "storage/segment/filter_matcher.h"
 #include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
@@ -263,6 +266,59 @@ TEST(SegmentFile, ParsesOnlyItsOwnNames) {
 }
 
 // The run ids differ only in their first bytes, so the table compresses to less than kMaxRunTableBytes.
+// Each run has one event, at its index in units of kRunTimeUnit plus `time_offset`.
+std::string encode_runs(int first_index, int end_index, size_t name_bytes, int time_offset = 0) {
+  std::deque<std::string> names;
+  RunTable table;
+  for (int index = first_index; index < end_index; ++index) {
+    names.push_back(fmt::format("{:x<{}}", fmt::format("{:08}", index), name_bytes));
+    const Timestamp start((index + time_offset) * kRunTimeUnit);
+    table.spans.push_back({"kind", names.back(), start, start + kRunTimeUnit});
+  }
+  return encode_run_table(table);
+}
+
+TEST(RunTable, MergesEncodedTablesLikeDecodedOnes) {
+  const std::vector tables{encode_runs(50, 200, 8, 7), encode_runs(0, 100, 8), encode_runs(0, 0, 8),
+                           encode_runs(90, 300, 9), encode_runs(150, 400, 8, 3)};
+  for (const EventFilter& filter : {EventFilter(), EventFilter{.run_ids = {"00000170", "absent", "00000060"}}}) {
+    RunTable expected;
+    for (const std::string& table : tables) expected.merge_table(*decode_run_table(table, filter));
+    EXPECT_EQ(expected.spans.size(), filter.run_ids.empty() ? 610 : 2);
+    EXPECT_EQ(*merge_run_tables(tables, filter), encode_run_table(expected));
+  }
+}
+
+TEST(RunTable, AMergeGivesUpAtItsLimits) {
+  const std::vector tables{encode_runs(0, 80'000, kMaxNameBytes), encode_runs(80'000, 160'000, kMaxNameBytes)};
+  EXPECT_TRUE(merge_run_tables(tables)->empty());
+  EXPECT_FALSE(merge_run_tables(tables, {.kinds = {"other"}})->empty());
+  const size_t decoded_bytes = *measure_run_table(tables.front());
+  EXPECT_EQ(*merge_run_tables(std::span(tables).first(1), {}, decoded_bytes), tables.front());
+  EXPECT_TRUE(merge_run_tables(std::span(tables).first(1), {}, decoded_bytes - 1)->empty());
+}
+
+TEST(RunTable, AnOversizedOneIsIgnoredButNotDamaged) {
+  const std::string table = encode_runs(0, 160'000, kMaxNameBytes);
+  EXPECT_EQ(decode_run_table(table).error().code, ErrorCode::kOverloaded);
+  const EncodedSegment segment = encode_range(generate_records(10), kStart, kEnd);
+  EXPECT_EQ(plan_run_reads(segment.index, {}, table)->front().ranges.size(), 1);
+}
+
+TEST(FilterMatcher, AgreesWithALinearSearchInAnyOrder) {
+  const EventFilter filter{.kinds = {"b", ""}, .run_ids = {"7", "3", "30", "3", "9"}};
+  FilterMatcher matcher(filter);
+  for (const int step : {1, 7, 99}) {
+    for (int index = 0; index < 300; ++index) {
+      const std::string run_id = std::to_string(index * step % 100);
+      const char* kind = std::array{"", "a", "b"}[index % 3];
+      EXPECT_EQ(matcher.matches_event(kind, run_id), matches_filter(filter, kind, run_id)) << kind << " " << run_id;
+    }
+  }
+  EXPECT_TRUE(matcher.matches_any_run_id("31", "7"));
+  EXPECT_FALSE(matcher.matches_any_run_id("31", "69"));
+}
+
 TEST(Segment, StoresNoRunTableThatItsReadersRefuse) {
   constexpr size_t kRunsPerSegment = 100'000;
   constexpr size_t kSegmentCount = 23;

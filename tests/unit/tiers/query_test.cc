@@ -3,6 +3,8 @@
 
 #include "client/read/range_reader.h"
 #include "client/read/shared_read_state.h"
+#include "core/coverage.h"
+#include "merger/catalog/catalog_edits.h"
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
 #include "merger/files/prefix_rollup.h"
@@ -159,6 +161,21 @@ TEST_F(Query, SelectsExactlyInSegmentsWithSeveralRowGroups) {
   archive_rounds(2, 600, 16 * kKiB);
   append_round(20, 100);
   expect_exact_selections();
+}
+
+class MemoryBudgetQuery : public Query, public testing::WithParamInterface<uint64_t> {};
+
+// The budgets suffice for no run table, and for those of one and of several segments.
+INSTANTIATE_TEST_SUITE_P(Budgets, MemoryBudgetQuery, testing::Values(1500, 4000, 12'000));
+
+TEST_P(MemoryBudgetQuery, SelectsExactlyWithPlansThatEndAtTheBudget) {
+  options_.memory_budget_bytes = GetParam();
+  options_.collect_interval = 2s;
+  start_cluster();
+  archive_rounds(kManifestFanOut + 8, 40, kKiB);
+  const uint64_t previous_count = get_coverage_counts().at("merger.plan_ended_at_run_table");
+  expect_exact_selections();
+  EXPECT_GT(get_coverage_counts().at("merger.plan_ended_at_run_table"), previous_count);
 }
 
 TEST_F(Query, SelectsExactlyAcrossManifests) {

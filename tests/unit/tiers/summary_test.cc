@@ -215,6 +215,16 @@ TEST_F(SummaryTest, IsExactAcrossStoriesSplitsSlicesAndAllTiers) {
   EXPECT_GT(take_coverage_count("merger.statistics_read"), 0);
 }
 
+TEST_F(SummaryTest, IsExactWithPagesThatEndAtTheMemoryBudget) {
+  options_.memory_budget_bytes = 100 * kKiB;
+  create_stories();
+  archive_rounds(8, 150, 2 * kKiB, {kStoryPath}, 20);
+  expect_exact_summaries();
+  EXPECT_GT(take_coverage_count("merger.summary_page_shortened"), 0);
+  expect_exact_summary({.fields = {"score", "eval.loss", "layer-1"}, .group_by = {"run_id", "kind"}, .bucket = 1ns});
+  EXPECT_GT(take_coverage_count("merger.summary_replaced_by_scan"), 0);
+}
+
 TEST_F(SummaryTest, IsExactInPacksWithSeveralRowGroups) {
   create_stories();
   archive_rounds(2, 600, 12 * kKiB);
