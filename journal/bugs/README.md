@@ -77,6 +77,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [claims-need-a-direct-coordinator](claims-need-a-direct-coordinator.md): Leases freeze on a leader without coordinators, and conditions and finishes fail
 - [claims-refused-after-acceptance](claims-refused-after-acceptance.md): Claims stay refused after a successful `accept-loss`
 - [conditional-claims](conditional-claims.md): Conditional claims: expired leases, evicted owners and unreadable ranges
+- [ending-claims-stall-leader](ending-claims-stall-leader.md): The end of a large claim table made leaders fail over in a loop
 - [example-evaluates-twice](example-evaluates-twice.md): The example agent stored an evaluation twice
 - [example-evaluation-conflict](example-evaluation-conflict.md): A run of the example could never finish once two agents had chosen different learning rates
 - [fenced-writer-keeps-refusal](fenced-writer-keeps-refusal.md): A fenced writer keeps a refusal whose cause has ended

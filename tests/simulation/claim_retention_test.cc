@@ -41,6 +41,26 @@ TEST_F(ClaimRetentionTest, ClaimSurvivesAnExtensionOfTheRetentionBeforeItsLoad) 
   expect_claim_is_held();
 }
 
+TEST_F(ClaimRetentionTest, ManyClaimsEndAroundARunningLease) {
+  constexpr int kClaimCount = 1200;
+  constexpr int kRunningIndex = 700;
+  call_coordinator(SetRetentionRequest{kPath, 1h});
+  for (int index = 0; index < kClaimCount; ++index) {
+    ASSERT_THAT(run_call({.claim_id = std::to_string(index), .lease = index == kRunningIndex ? 10min : 1s}),
+                HasVerdict(kApplied));
+  }
+  simulator.run_for(5s);
+  call_coordinator(SetRetentionRequest{kPath, 3s});
+  for (int leader_index = 0; leader_index < 2; ++leader_index) {
+    simulator.run_for(5s);
+    EXPECT_THAT(run_call({.claim_id = std::to_string(kRunningIndex), .owner = "second"}), HasVerdict(kTaken));
+    for (const int index : {0, kRunningIndex - 1, kRunningIndex + 1, kClaimCount - 1})
+      EXPECT_THAT(run_call({.action = kRenew, .claim_id = std::to_string(index)}), HasClaimError(ErrorCode::kLeaseLost))
+          << index;
+    kill_leader();
+  }
+}
+
 TEST_F(ClaimRetentionTest, ClaimSurvivesTheRemovalOfTheRetentionBeforeItsLoad) {
   block_load_beyond_retention();
   call_coordinator(SetRetentionRequest{kPath, 0s});

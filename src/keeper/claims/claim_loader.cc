@@ -78,6 +78,7 @@ void ClaimLoader::apply_event(const Event& event) {
   if (const auto result = claims_.legacy_results.extract(decoded->record.id)) result_bytes_ -= result.mapped().size();
   if (decoded->legacy) return apply_legacy_step(std::move(*decoded), event);
   claims_.table.apply_event(*decoded, event.operation_id, event.timestamp);
+  claims_.table.remove_ended_claims(cutoff_);
   if (eviction_limit_)
     claims_.has_evicted_claims |=
         claims_.table.evict_released_claims(*eviction_limit_, /*has_unleased_claims=*/true, event.timestamp);

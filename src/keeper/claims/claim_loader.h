@@ -26,9 +26,10 @@ struct LoadedClaims {
 // Builds a story's table by replaying its claim events up to now. No claim event may be proposed meanwhile.
 class ClaimLoader {
  public:
-  // With `eviction_limit`, see ClaimTable::evict_released_claims.
-  ClaimLoader(Session& session, StoryDescriptor story, std::optional<size_t> eviction_limit)
-      : session_(session), story_(std::move(story)), eviction_limit_(eviction_limit) {}
+  // With `eviction_limit`, see ClaimTable::evict_released_claims. It removes the claims that `cutoff`
+  // ends as it reads them, which would take too long in one task. Those of releases before 0.5.0 may remain.
+  ClaimLoader(Session& session, StoryDescriptor story, std::optional<size_t> eviction_limit, Timestamp cutoff)
+      : session_(session), story_(std::move(story)), eviction_limit_(eviction_limit), cutoff_(cutoff) {}
 
   // Reads from `start`, or from where a failed call stopped if that is later. With `layout`, reads only its shards and
   // their predecessors, and needs no coordinator. It skips the events that `mergers` have deleted, but no other expired
@@ -59,6 +60,7 @@ class ClaimLoader {
   Session& session_;
   const StoryDescriptor story_;
   const std::optional<size_t> eviction_limit_;
+  const Timestamp cutoff_;
   size_t result_bytes_ = 0;  // Of LoadedClaims::legacy_results.
   std::optional<StoryLayout> layout_;
   std::vector<NodeEndpoint> mergers_;

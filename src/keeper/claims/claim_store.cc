@@ -167,7 +167,8 @@ void ClaimStore::start_load(bool is_full) {
   may_migrate_ = can_start_migration();
   finds_all_events_ = are_surviving_events_published();
   loader_ = std::make_unique<ClaimLoader>(leader_.partition.keeper.session, get_record().story,
-                                          is_full ? get_eviction_limit() : std::nullopt);
+                                          is_full ? get_eviction_limit() : std::nullopt,
+                                          is_full ? Timestamp() : summary_.expired_through);
   continue_load();
 }
 
@@ -411,7 +412,7 @@ void ClaimStore::apply_status() {
   if (is_full_load_ ? state_ == State::kMigrating : state_ != State::kReady) return finish_status_update(std::nullopt);
   const Duration retention = update.status.retention.value_or(Duration::max());
   const Timestamp cutoff = std::max(update.status.expired_through, summary_.expired_through);
-  if (needs_extensions_ || cutoff > table_.get_min_retention_start()) {
+  if (!update.is_ending_claims && (needs_extensions_ || cutoff > table_.get_min_retention_start())) {
     // A cutoff is ahead of this leader only if its clock is behind.
     if (cutoff > leader_.partition.log.advance_clock() || (state_ == State::kReady && !can_allocate_stamp()))
       return finish_status_update(std::nullopt);
@@ -427,11 +428,15 @@ void ClaimStore::apply_status() {
       return extension_timer_->start(kExtensionBatchInterval, [this] { apply_status(); });
     needs_extensions_ = false;
   }
-  if (cutoff > summary_.expired_through) {
-    summary_.expired_through = cutoff;
+  const Timestamp step_cutoff = table_.find_cutoff_step(cutoff, read_clocks());
+  if (step_cutoff > summary_.expired_through) {
+    summary_.expired_through = step_cutoff;
     log_summary();
   }
-  table_.remove_ended_claims(cutoff);
+  // A step that ends no claim has met one that needs an extension.
+  update.is_ending_claims = step_cutoff > table_.get_min_retention_start();
+  table_.remove_ended_claims(step_cutoff);
+  if (step_cutoff < cutoff) return extension_timer_->start(kExtensionBatchInterval, [this] { apply_status(); });
   finish_status_update(retention);
 }
 

@@ -117,6 +117,7 @@ class ClaimStore {
     std::vector<CutoffCallback> waiters;
     std::string last_extended_id;    // The scan for endangered leases continues above it.
     bool has_scanned_table = false;  // Further scans extend only the claims below the cutoff.
+    bool is_ending_claims = false;   // The scans have ended, and the cutoff rises in steps.
   };
 
   static constexpr size_t kCachedRecordCount = 256;
@@ -147,7 +148,7 @@ class ClaimStore {
   size_t get_max_table_bytes() const { return leader_.partition.keeper.options.claim_table_bytes / 2; }
   bool can_store_events() const;
   void update_lease_clock();
-  // Starts or continues `status_update_`, which takes several tasks if many claims need an extension.
+  // Starts or continues `status_update_`, which takes several tasks if many claims need an extension, or end.
   void apply_status();
   void finish_status_update(std::optional<Duration> retention);
   // Stores a checkpoint that extends each claim which `retention` would end during its lease or fence. It ignores

@@ -29,6 +29,12 @@ bool is_fenced_member(const ClaimRecord& record) {
 
 bool is_taken_member(const ClaimRecord& record) { return !record.pool.empty() && record.phase == ClaimPhase::kTaken; }
 
+// Returns the time for which the claim's lease or fence still runs.
+Duration get_protected_time(const ClaimRecord& record, ClaimTime time) {
+  return std::max(has_running_lease(record, time) ? get_remaining_lease(record, time) : 0ns,
+                  record.fenced_until - time.partition_clock);
+}
+
 }  // namespace
 
 Duration get_remaining_lease(const ClaimRecord& record, ClaimTime time) {
@@ -53,6 +59,7 @@ void ClaimTable::Indexes::add_entry(std::string_view claim_id, const Entry& entr
   const ClaimRecord& record = entry.record;
   const std::optional<Duration> lease_end = find_lease_end(record);
   by_stored_at[{entry.stored_at, claim_id}] = &record;
+  by_retention_start[{record.get_retention_start(), claim_id}] = &record;
   if (lease_end) by_lease_end[{*lease_end, claim_id}] = &record;
   if (record.phase == ClaimPhase::kReleased) {
     released.at(record.is_evictable ? 1 : 0)[{record.get_retention_start(), claim_id}] = &record;
@@ -67,6 +74,7 @@ void ClaimTable::Indexes::remove_entry(std::string_view claim_id, const Entry& e
   const ClaimRecord& record = entry.record;
   const std::optional<Duration> lease_end = find_lease_end(record);
   by_stored_at.erase({entry.stored_at, claim_id});
+  by_retention_start.erase({record.get_retention_start(), claim_id});
   if (lease_end) by_lease_end.erase({*lease_end, claim_id});
   if (record.phase == ClaimPhase::kReleased) {
     released.at(record.is_evictable ? 1 : 0).erase({record.get_retention_start(), claim_id});
@@ -92,7 +100,6 @@ void ClaimTable::set_entry(ClaimRecord record, Timestamp stored_at) {
   std::string key = record.id;
   const auto& [claim_id, entry] = *entries_.emplace(std::move(key), Entry{std::move(record), stored_at}).first;
   indexes_.add_entry(claim_id, entry);
-  min_retention_start_ = std::min(min_retention_start_, entry.record.get_retention_start());
   memory_bytes_ += estimate_entry_bytes(entry.record);
 }
 
@@ -104,17 +111,23 @@ void ClaimTable::remove_entry(std::string_view claim_id) {
   entries_.erase(entry);
 }
 
+Timestamp ClaimTable::get_min_retention_start() const {
+  return entries_.empty() ? Timestamp::max() : indexes_.by_retention_start.begin()->first.first;
+}
+
 void ClaimTable::remove_ended_claims(Timestamp cutoff) {
-  if (cutoff <= min_retention_start_) return;
-  min_retention_start_ = Timestamp::max();
-  for (auto next = entries_.begin(); next != entries_.end();) {
-    const auto& [claim_id, entry] = *next++;
-    if (entry.record.get_retention_start() < cutoff) {
-      remove_entry(claim_id);
-    } else {
-      min_retention_start_ = std::min(min_retention_start_, entry.record.get_retention_start());
-    }
+  while (get_min_retention_start() < cutoff) remove_entry(indexes_.by_retention_start.begin()->first.second);
+}
+
+Timestamp ClaimTable::find_cutoff_step(Timestamp cutoff, ClaimTime time) const {
+  constexpr size_t kMaxEndedCount = 512;
+  size_t ended_count = 0;
+  for (const auto& [key, record] : indexes_.by_retention_start) {
+    if (key.first >= cutoff) break;
+    const bool is_step_full = ended_count++ >= kMaxEndedCount && key.first > get_min_retention_start();
+    if (is_step_full || get_protected_time(*record, time) > 0ns) return key.first;
   }
+  return cutoff;
 }
 
 bool ClaimTable::evict_released_claims(size_t max_bytes, bool has_unleased_claims, Timestamp partition_clock) {
@@ -198,8 +211,7 @@ std::vector<ClaimRecord> ClaimTable::list_endangered_leases(Duration retention, 
     const Duration age = time.partition_clock - record.get_retention_start();
     const bool is_below_cutoff = record.get_retention_start() < cutoff;
     if (age <= retention / 2 && !is_below_cutoff) continue;
-    const Duration remaining_time = std::max(has_running_lease(record, time) ? get_remaining_lease(record, time) : 0ns,
-                                             record.fenced_until - time.partition_clock);
+    const Duration remaining_time = get_protected_time(record, time);
     if (remaining_time > 0ns && (is_below_cutoff || is_clock_stopped || remaining_time > retention - age))
       records.push_back(record);
     if (records.size() == kMaxBatchCount) break;
@@ -278,8 +290,7 @@ void ClaimTable::check_indexes() const {
   Indexes indexes;
   size_t memory_bytes = 0;
   for (const auto& [claim_id, entry] : entries_) {
-    STORYLOG_CHECK(claim_id == entry.record.id && entry.record.get_retention_start() >= min_retention_start_,
-                   "claim={:?}", claim_id);
+    STORYLOG_CHECK(claim_id == entry.record.id, "claim={:?}", claim_id);
     indexes.add_entry(claim_id, entry);
     memory_bytes += estimate_entry_bytes(entry.record);
   }

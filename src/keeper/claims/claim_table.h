@@ -60,6 +60,8 @@ class ClaimTable {
   void remove_entry(std::string_view claim_id);
   // Removes the claims whose ClaimRecord::get_retention_start lies below `cutoff`.
   void remove_ended_claims(Timestamp cutoff);
+  // Returns the highest cutoff up to `cutoff` that ends no running lease or fence, and few enough claims for one task.
+  Timestamp find_cutoff_step(Timestamp cutoff, ClaimTime time) const;
   // Removes released claims, the oldest first, while they use more than a quarter of `max_bytes` or the table uses all
   // of it. Unless `has_unleased_claims` is false, a claim must be evictable. Returns whether it has removed any.
   bool evict_released_claims(size_t max_bytes, bool has_unleased_claims, Timestamp partition_clock);
@@ -73,8 +75,8 @@ class ClaimTable {
   const ClaimRecord* find_record(std::string_view claim_id) const;
   const Entry* find_oldest_entry() const;
   const Entries& get_entries() const { return entries_; }
-  // Returns a time at or below every entry's ClaimRecord::get_retention_start.
-  Timestamp get_min_retention_start() const { return min_retention_start_; }
+  // Returns the lowest ClaimRecord::get_retention_start, or Timestamp::max() without entries.
+  Timestamp get_min_retention_start() const;
   size_t get_memory_bytes() const { return memory_bytes_; }
 
   // Returns how many entries this table's queries have examined, which measures their time.
@@ -114,6 +116,7 @@ class ClaimTable {
   };
   struct Indexes {
     Index<Timestamp> by_stored_at;
+    Index<Timestamp> by_retention_start;
     Index<Duration> by_lease_end;              // The claims that are or may become expired.
     std::array<Index<Timestamp>, 2> released;  // By ClaimRecord::is_evictable, and then by the retention's start.
     size_t released_bytes = 0;
@@ -135,7 +138,6 @@ class ClaimTable {
   Entries entries_;
   Indexes indexes_;
   std::map<std::string, std::string, std::less<>> pending_pools_;  // By claim id.
-  Timestamp min_retention_start_ = Timestamp::max();
   size_t memory_bytes_ = 0;
   mutable uint64_t scanned_count_ = 0;
 };

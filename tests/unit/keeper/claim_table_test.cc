@@ -310,6 +310,21 @@ TEST_F(ClaimTableTest, CheckpointDoesNotExtendAClaim) {
   EXPECT_THAT(list_ids({}), ElementsAre("new"));
 }
 
+TEST_F(ClaimTableTest, CutoffRisesInSmallStepsAndStopsAtARunningLease) {
+  for (int index = 0; index < 1200; ++index)
+    ASSERT_EQ(run_call({.claim_id = std::to_string(index), .lease = index == 1100 ? 1h : 1s}), kApplied);
+  advance_time(2s);
+  std::vector<size_t> sizes;
+  while (sizes.size() < 4) {
+    table_.remove_ended_claims(table_.find_cutoff_step(time_.partition_clock, time_));
+    table_.check_indexes();
+    sizes.push_back(table_.get_entries().size());
+  }
+  EXPECT_THAT(sizes, ElementsAre(688, 176, 100, 100));
+  advance_time(1h);
+  EXPECT_EQ(table_.find_cutoff_step(time_.partition_clock, time_), time_.partition_clock);
+}
+
 TEST_F(ClaimTableTest, ListsInPages) {
   for (const char* claim_id : {"d", "b", "a", "c"}) ASSERT_EQ(run_call({.claim_id = claim_id, .lease = 1s}), kApplied);
   advance_time(2s);
