@@ -19,5 +19,17 @@ mergers, stay down. No format or message changes.
 `test_coordinator_starts_far_ahead_without_most_keepers_only_after_the_jump_is_accepted`. `TwoMachinesRestartAfterAMonth` required the
 start of such a minority. It now requires the wait, and the same start once the jump is accepted.
 
-**Remaining.** If most machines restart with the same wrong clock while the others are cut off, they still adopt it. Waiting for all
-would let one failed machine prevent every start.
+## A majority with wrong clocks
+
+**Found** by reading. If most machines restarted with the same wrong clock while the others ran but were cut off, they adopted it. Their messages are those of a downtime that the others did not survive,
+so the only safe answer is to wait in both cases, as a second reader pointed out.
+
+**Fix, in part.** After an apparent downtime of over four days, a cold start needs an answer from every registered machine, or `clock accept-jump`. A reset or mistyped date is usually off by more than that.
+
+**Cost.** After a real downtime of over four days, a cluster with a dead machine does not start by itself.
+
+**What remains.** An error of up to four days, such as a wrong time zone of the hardware clocks. A lower limit would keep a cluster with one dead machine down after a weekend without power.
+The monotonic clock could measure the downtime of a machine that has not rebooted; that was not tried, because a reboot is what sets a clock.
+
+**Tests.** `WrongMajorityTest.WaitsForTheRunningNodesIfItIsDaysAhead` was an expected failure. `KnownIssueWaitsForTheRunningNodesIfItIsHoursAhead` is one. Two tests required the unattended start without a machine after a month.
+They now require it after 95 hours, and `MostMachinesRestartAfterAMonthOnceTheJumpIsAccepted` requires the wait.

@@ -11,7 +11,8 @@
 **Cost.** Two coordinators that share an error below 10 s set the start time, as does the only coordinator if no majority agrees on another time. The running cluster would drift to them anyway.
 
 **What remains.** If most machines agree within 250 ms on a time seconds behind the only coordinator, they win: the readings equal those of a coordinator that is ahead, and only a start in the future is permanent.
-The earlier clock also wins if only one of several coordinators answers.
+The earlier clock also wins if only one of several coordinators answers. Following that one would let a single wrong clock set the time, whereas the lag only refuses supplied timestamps.
+`clock accept-jump` now ends such a lag at once; it used to find no jump below 10 s. `EarlyKeepersTest` has that case, and the expected failure.
 
 **Tests.** `OnlyCoordinatorSetsTheStartTimeIfTheOtherWallClocksAllDiffer`, `TwoCoordinatorsOutvoteKeepersThatAgreeOnAnEarlierStartTime` and `EarlierOfTwoCoordinatorsSetsTheStartTimeIfAllWallClocksDiffer` fail without the fix.
 `KeepersThatAgreeOutvoteTheOnlyCoordinatorAtTheStart` guards the opposite case.

@@ -17,7 +17,7 @@ Half of the machines therefore still suffice, if they are at least two.
 A cold start waits 30 s instead of 3 s for silent nodes if neither most machines nor two coordinators agree within 250 ms. No format or message changes.
 
 **What remains.** If most machines restart with the same wrong clock, the cluster adopts it. Every input that it has, the saved time included, then equals that of a real downtime of that length, after which it must
-[start by itself](../running-time.md). The only coordinator of a cluster steers it by 1 ms a second, since it is the configured reference. A jumped machine with three nodes that reach etcd but no other machine still saves its time.
+[start by itself](../running-time.md). The only coordinator of a cluster steers it by 1 ms a second, since it is the configured reference.
 
 A later tester found [a regression](cold-start-follows-keepers-clocks.md) of the cold start's vote, and [a gap](starting-node-adopts-jumped-clock.md) in a node's start.
 

@@ -1,6 +1,6 @@
 # A starting node adopts one machine's jumped clock
 
-**Found by** a tester of the fix for [one wrong clock](one-clock-sets-the-time.md). It is fixed in part.
+**Found by** a tester of the fix for [one wrong clock](one-clock-sets-the-time.md).
 
 **Symptom.** The monotonic clock of one of three machines jumped an hour ahead and was outvoted. Then a second machine rebooted with correct clocks, and the whole cluster stepped an hour ahead for good.
 Either the third machine was down, or all were up and the only coordinator was on the machine that had jumped.
@@ -10,9 +10,16 @@ Either the third machine was down, or all were up and the only coordinator was o
 **Fix, for the case that another machine runs.** If the only sampled machine leads the node's wall clock by over 250 ms, the node samples other peers until a second machine has the time, for the first 3 s of its start.
 That delays a start by up to 3 s if the node's wall clock is behind and only one machine has the time.
 
-**Not fixed.** If the node finds no second machine in that time, it still adopts the jump. These options were judged by reading, and none was tried:
+**Fix, for the case that no other machine runs.** Refusing every lead that no wall clock confirms would block a cluster that has restarted from its saved time. But the jumped machine itself has evidence: either the others have outvoted it,
+or over 2 s have passed between two of its rounds. It used to forget the first as soon as only its own three nodes agreed, and never noticed the second. Now it keeps a clock without that **suspected lead**, and reports the difference.
+The readings of a single machine count without it, unless another machine's wall clock confirms them. So the machine saves no jump in etcd, a starting node adopts none, and the machine runs 10% slow until the lead is gone.
 
-- Refusing a lead that no wall clock confirms would block a cluster that restarts from its saved time with clocks that are behind. There, too, one machine has the time and leads all wall clocks.
-- The saved time does not tell the two apart, because a jumped machine with three nodes saves its own time once it is alone. That has to be fixed first.
+`clock accept-jump` on a coordinator that had jumped added the jump a second time. It now leaves out the suspected lead.
 
-**Tests.** `StartingNodeSamplesASecondMachineBeforeAdoptingALead` fails without the fix. The expected failure is `KnownIssueStartingMachineIgnoresTheJumpOfTheOnlyRunningOne`.
+**Cost.** A new field of `GetTimeReply`, which 0.5.0 ignores and never sets. If all nodes of an isolated machine are paused, that looks like a jump: they slow down until another machine answers, and then step forward.
+A node that starts from such a machine, and whose wall clock does not agree, begins behind by up to the pause, but not before its own recorded time.
+
+**What remains.** A machine that is alone cannot notice a jump below 2 s, or a clock that runs fast. Its messages are then those of a cluster that has restarted from a saved time ahead of the wall clocks, whose only running machine must be followed.
+
+**Tests.** `StartingNodeSamplesASecondMachineBeforeAdoptingALead`, `LoneJumpTest` and `AcceptedJumpCountsOnceIfTheCoordinatorsMonotonicClockHasJumpedToo` fail without the fixes.
+`StartingMachineAdoptsASuspectedLeadThatItsWallClockConfirms` guards the opposite case. The expected failure is `KnownIssueStartingMachineIgnoresTheFastClockOfTheOnlyRunningOne`.

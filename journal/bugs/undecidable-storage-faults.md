@@ -1,7 +1,7 @@
 # Limits of storage and restores that stay open
 
 **Open.** The manual of 0.5.0 stated these as intended. Each was read again for a fix. The arguments have one form: two histories give a node or a command the same input, and require different answers.
-Where a fix exists and was not built, the entry says so.
+Where a fix exists and was not built, the entry says so. [A wrong majority of clocks](cold-start-by-a-minority.md#a-majority-with-wrong-clocks) and [a snapshot of etcd](etcd-snapshot-goes-unnoticed.md) have since been fixed in part.
 
 ## No fix is possible
 
@@ -14,7 +14,6 @@ Where a fix exists and was not built, the entry says so.
 | A cut-off client or node returns expired events | [It cannot tell](outdated-story-cache.md#what-cannot-be-fixed) the cut from an outage, in which reads must continue | The last read during the cut in `ClientReadsExpiredEventOnlyWhileItIsCutOff` |
 | A mixed copy of an archive of 0.4.0 returns abandoned events | With clocks set back, [the segment's bytes](../outdated-mirrors-and-backups.md#mixed-histories-of-040) are those of a live one. The operator has asked for it with `--unverified-history`, without which the copy is refused | `MixedHistoryTest.KnownIssueAbandonedEventsDoNotReturnAlthoughTheClocksWereSetBack` |
 | In such a copy, an id that was stored again after an accepted loss expires the events below it | The same objects result from an expiry, after which those events must not return. That release recorded no id floor. It needs the same option | `MixedHistoryTest.KnownIssueIdThatWasStoredAgainAfterAnAcceptedLossExpiresNothing` |
-| Most machines restart with one clock far ahead while the others are cut off | [Their messages](cold-start-by-a-minority.md) are those of a long downtime that the others did not survive, after which the cluster must start at the new time. The cluster time cannot go back without reopening complete ranges | `SynchronizedClockTest.KnownIssueMajorityWithOneWrongWallClockWaitsForTheRunningNodes` |
 
 ## A fix would break another promise, or was not built
 

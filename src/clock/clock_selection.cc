@@ -61,11 +61,14 @@ std::optional<Duration> select_reference_wall_offset(const std::vector<ClockRead
 std::vector<ClockReading> limit_unconfirmed_leads(const std::vector<ClockReading>& readings,
                                                   const ClockReading& own_reading, const ClockOptions& options) {
   std::vector<ClockReading> limited_readings = readings;
-  if (select_machine_readings(readings).size() != 2) return limited_readings;
+  const size_t machine_count = select_machine_readings(readings).size();
+  if (machine_count > 2) return limited_readings;
   for (ClockReading& reading : limited_readings) {
     std::optional<Duration> limit;
     for (const ClockReading& other : readings) {
-      if (!share_machine(reading, other)) limit = std::max(limit.value_or(other.offset), other.offset + other.error);
+      if (machine_count == 2 && share_machine(reading, other)) continue;
+      const Duration offset = other.offset + (machine_count == 2 ? other.error : -other.suspected_lead);
+      limit = std::max(limit.value_or(offset), offset);
     }
     if (!limit || reading.offset - reading.error <= *limit + options.max_offset) continue;
     const auto confirms_lead = [&](const ClockReading& other) {

@@ -20,6 +20,7 @@ struct ClockReading {
   MachineId machine;
   Timestamp recorded_time;
   bool is_provisional = false;
+  Duration suspected_lead{};
 };
 
 struct ClockTarget {
@@ -40,6 +41,7 @@ struct WallClockVote {
 
 // With readings of only two machines, the one that is ahead would win the tie. This lowers each reading that leads the
 // other machine by more than `max_offset`, unless the wall clock of another machine, or of `own_reading`, confirms it.
+// The readings of a single machine are lowered likewise, to the latest time that one has without its `suspected_lead`.
 std::vector<ClockReading> limit_unconfirmed_leads(const std::vector<ClockReading>& readings,
                                                   const ClockReading& own_reading, const ClockOptions& options);
 

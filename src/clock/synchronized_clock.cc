@@ -26,6 +26,11 @@ constexpr Duration kTieBreakTimeout = 30s;
 // of the keepers' machines suffice. Without those the cluster is beyond its fault model, and only an operator starts
 // it.
 constexpr Duration kMajorityTimeout = 45s;
+// After a longer apparent downtime, a cold start needs an answer from every machine, or an operator. Any silent one may
+// be running with the right time. The limit lets a cluster with a failed machine restart after a long weekend.
+constexpr Duration kMaxUnattendedDowntime = 4 * 24h;
+// Exceeds the interval between two rounds, including the timeout of their samples.
+constexpr Duration kMinSuspectedJump = 2s;
 // How long a starting node samples other peers if the only machine that has the time leads the local wall clock.
 constexpr Duration kSecondMachineTimeout = 3s;
 // How far the confirmed time advances without a new confirmation.
@@ -71,7 +76,7 @@ Timestamp SynchronizedClock::get_time() {
 }
 
 Timestamp SynchronizedClock::get_confirmed_time() {
-  return std::min(get_time() - unconfirmed_lead_, confirmed_through_);
+  return std::min(get_time() - compute_suspected_lead(runtime_.get_monotonic_time()), confirmed_through_);
 }
 
 Duration SynchronizedClock::get_error_bound() {
@@ -82,18 +87,22 @@ Duration SynchronizedClock::get_error_bound() {
 
 GetTimeReply SynchronizedClock::make_time_reply() {
   const Timestamp wall_time = runtime_.get_wall_time();
+  const Timestamp time = is_synchronized_ ? get_time() : wall_time;
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  check_for_jump(now);
   return {.cluster = cluster_,
           .node_name = self_.name,
           .incarnation = self_.incarnation,
           .is_reference = is_reference(),
           .is_synchronized = is_synchronized_,
-          .time = is_synchronized_ ? get_time() : wall_time,
+          .time = time,
           .wall_time = wall_time,
           .jump_count = jump_count_,
           .known_sources = sampler_.list_known_sources(),
           .machine = get_machine_id(self_),
           .recorded_time = recorded_time_,
-          .is_provisional = is_provisional_};
+          .is_provisional = is_provisional_,
+          .suspected_lead = compute_suspected_lead(now)};
 }
 
 void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& responder) {
@@ -108,14 +117,17 @@ void SynchronizedClock::accept_jump(const Responder<AcceptClockJumpReply>& respo
   }
   const Duration offset = ignored_wall_offset_;
   if (offset == Duration::zero()) return responder.send_reply({});
-  saved_time_.save_time(get_time() + offset, [=, this, jump_count = jump_count_](const Result<void>& saved) {
+  // The offset is relative to the other nodes' clocks, which this one may lead already.
+  const Duration step = offset - compute_suspected_lead(runtime_.get_monotonic_time());
+  saved_time_.save_time(get_time() + step, [=, this, jump_count = jump_count_](const Result<void>& saved) {
     if (!saved) return responder.send_error(saved.error());
     if (jump_count == jump_count_) {
       STORYLOG_LOG(kWarning, "accepted a jump of the reference clocks by offset={}", offset);
       ++jump_count_;
       is_absorbing_jump_ = true;
       ignored_wall_offset_ = {};
-      step_forward(runtime_.get_monotonic_time(), offset);
+      fallback_clock_.reset();
+      step_forward(runtime_.get_monotonic_time(), step);
     }
     responder.send_reply({offset});
   });
@@ -143,13 +155,13 @@ void SynchronizedClock::discover_sources() {
     discovery_delay_ =
         std::min(discovery_delay_ * 3 / 2, is_synchronized_ ? kMaxDiscoveryDelay : kMaxStartupDiscoveryDelay);
     if (!is_synchronized_ && discovery_delay_ == kMaxStartupDiscoveryDelay) {
-      const char* cause = is_reference() ? "no node on another machine answers; a cluster on one machine needs "
+      std::string cause = is_reference() ? "no node on another machine answers; a cluster on one machine needs "
                                            "cluster.single_machine=true"
                                          : "no coordinator or running node has it";
       if (blocked_start_lead_ != Duration::zero()) {
-        cause =
-            "most keepers and mergers do not answer, and may still be running; start them or, if this machine's "
-            "clock is right, run `storylog clock accept-jump`";
+        cause = blocked_start_cause_ +
+                ", and may still be running; start them or, if this machine's clock is right, run `storylog clock "
+                "accept-jump`";
       }
       STORYLOG_LOG(kWarning, "waiting for the cluster time: {}", listing ? cause : listing.error().message);
     }
@@ -165,11 +177,13 @@ void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
   std::vector<TimeSourceAddress> candidates;
   registered_names_.clear();
   keeper_machines_.clear();
+  registered_machines_.clear();
   for (const KeyValue& entry : listing.entries) {
     const Result<NodeRecord> node = deserialize_versioned<NodeRecord>(entry.value);
     if (!node || node->name == self_.name) continue;
     candidates.push_back({node->address, node->role == NodeRole::kCoordinator});
     registered_names_[node->address] = node->name;
+    registered_machines_[node->address] = get_machine_name(*node);
     if (node->role == NodeRole::kKeeper) keeper_machines_[get_machine_name(*node)].push_back(node->name);
   }
   std::shuffle(candidates.begin(), candidates.end(), std::minstd_rand(runtime_.generate_random()));
@@ -177,12 +191,30 @@ void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
   registered_nodes_ = std::move(candidates);
 }
 
+void SynchronizedClock::check_for_jump(MonotonicTime now) {
+  const MonotonicTime previous_time = std::exchange(last_check_time_, now);
+  if (!is_synchronized_ || now - previous_time < kMinSuspectedJump) return;
+  const Timestamp fallback_time = fallback_clock_.value_or(clock_).get_time(previous_time);
+  fallback_clock_.emplace().set_time(now, fallback_time);
+}
+
+Duration SynchronizedClock::compute_suspected_lead(MonotonicTime now) const {
+  return fallback_clock_ ? std::max(clock_.get_time(now) - fallback_clock_->get_time(now), Duration::zero()) : 0s;
+}
+
+void SynchronizedClock::set_suspected_lead(MonotonicTime now, Duration lead) {
+  if (lead <= Duration::zero()) return fallback_clock_.reset();
+  fallback_clock_.emplace().set_time(now, clock_.get_time(now) - lead);
+}
+
 void SynchronizedClock::start_round() {
+  check_for_jump(runtime_.get_monotonic_time());
   sampler_.sample_sources([this] { finish_round(); });
 }
 
 void SynchronizedClock::finish_round() {
   const MonotonicTime now = runtime_.get_monotonic_time();
+  check_for_jump(now);
   // The round after initialization comes early, because the first samples include the time to connect.
   round_timer_->start(is_synchronized_ ? kRoundInterval : kStartupInterval, [this] { start_round(); });
   if (is_synchronized_) return adjust_clock(now);
@@ -207,7 +239,8 @@ ClockReading SynchronizedClock::read_own_clock(MonotonicTime now) const {
   return {.wall_offset = runtime_.get_wall_time() - clock_.get_time(now),
           .is_reference = is_reference(),
           .machine = get_machine_id(self_),
-          .is_provisional = is_provisional_};
+          .is_provisional = is_provisional_,
+          .suspected_lead = compute_suspected_lead(now)};
 }
 
 bool SynchronizedClock::try_initialize(MonotonicTime now) {
@@ -225,7 +258,9 @@ bool SynchronizedClock::try_initialize(MonotonicTime now) {
       return false;
     }
     const ClockTarget target = select_clock_target(limit_unconfirmed_leads(readings, own_reading, options_), options_);
-    clock_.set_time(now, clock_.get_time(now) + target.offset);
+    // The lead that was left out may have been a pause, during which this node ran and closed ranges.
+    const Timestamp sampled_time = clock_.get_time(now) + select_clock_target(readings, options_).offset;
+    clock_.set_time(now, std::max(clock_.get_time(now) + target.offset, std::min(recorded_time_, sampled_time)));
     jump_count_ = readings.front().jump_count;
     reference_error_ = std::ranges::max(readings, {}, &ClockReading::error).error;
     is_provisional_ = is_reference() && reference_error_ > kMaxFirstReadingError;
@@ -253,6 +288,20 @@ bool SynchronizedClock::have_most_nodes_answered(Duration wait_duration) const {
          2 * std::ranges::count_if(keeper_machines_, has_answered) > std::ssize(keeper_machines_);
 }
 
+std::vector<TimeSourceAddress> SynchronizedClock::list_silent_machine_nodes() const {
+  std::set<std::string> answered_machines = {get_machine_name(self_)};
+  for (const auto& [address, name] : registered_names_) {
+    if (sampler_.has_answered(name)) answered_machines.insert(registered_machines_.at(address));
+  }
+  const std::vector<Address> references = list_references();
+  std::vector<TimeSourceAddress> nodes = registered_nodes_;
+  std::erase_if(nodes, [&](const TimeSourceAddress& node) {
+    const bool has_no_slot = node.is_reference && std::ranges::count(references, node.address) == 0;
+    return has_no_slot || answered_machines.contains(registered_machines_.at(node.address));
+  });
+  return nodes;
+}
+
 std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime now) {
   blocked_start_lead_ = {};
   std::vector<ClockReading> readings = sampler_.list_readings(now, clock_.get_time(now));
@@ -278,7 +327,18 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
   const bool is_far_ahead = lead > options_.max_reference_offset;
   if (is_far_ahead && !is_start_accepted_ && !have_most_nodes_answered(wait_duration)) {
     blocked_start_lead_ = lead;
+    blocked_start_cause_ = "most keepers and mergers do not answer";
     return std::nullopt;
+  }
+  if (stop_time != Timestamp() && wall_time - stop_time > kMaxUnattendedDowntime && !is_start_accepted_) {
+    if (const std::vector<TimeSourceAddress> nodes = list_silent_machine_nodes(); !nodes.empty()) {
+      blocked_start_lead_ = lead;
+      blocked_start_cause_ =
+          fmt::format("the wall clocks show a downtime of {}, but the nodes of machine {:?} do not answer",
+                      wall_time - stop_time, registered_machines_.at(nodes.front().address));
+      sampler_.replace_random_peer(nodes);
+      return std::nullopt;
+    }
   }
   if (!vote.has_majority && !is_complete && wait_duration < kTieBreakTimeout) return std::nullopt;
   if (wall_time - stop_time >= -options_.max_offset) return wall_time;
@@ -309,15 +369,20 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
     jump_count_ = readings.front().jump_count;
     is_absorbing_jump_ = true;
     ignored_wall_offset_ = {};
+    fallback_clock_.reset();
     return step_forward(now, compute_majority_lead(readings));
   }
   // With fixed peers, two groups of nodes could each see a majority for their own time forever.
   const auto is_far_off = [&](const ClockReading& reading) {
     return std::chrono::abs(reading.offset) > options_.max_offset;
   };
-  if (std::ranges::any_of(readings, is_far_off)) sampler_.replace_random_peer();
   readings.push_back(read_own_clock(now));
-  readings = limit_unconfirmed_leads(readings, readings.back(), options_);
+  // Without a second reading, a suspected lead is neither confirmed nor corrected.
+  const bool has_other_reading = readings.size() > 1;
+  const bool needs_other_machine =
+      has_other_reading && fallback_clock_ && select_machine_readings(readings).size() == 1;
+  if (needs_other_machine || std::ranges::any_of(readings, is_far_off)) sampler_.replace_random_peer();
+  if (has_other_reading) readings = limit_unconfirmed_leads(readings, readings.back(), options_);
   if (const Duration lead = compute_majority_lead(readings); lead > kMinStep) {
     if (readings.size() >= kMinVoterCount) step_forward(now, lead);
     return;
@@ -329,10 +394,9 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
                  "the cluster clock is {} ahead of other nodes; slowing it, but a restart corrects it at once",
                  -target.offset);
   }
+  if (has_other_reading) set_suspected_lead(now, is_ahead ? -target.offset : Duration::zero());
   if (readings.size() >= kMinVoterCount) {
-    unconfirmed_lead_ = is_ahead ? -target.offset : Duration::zero();
-    STORYLOG_CHECK(unconfirmed_lead_ >= Duration::zero(), "unconfirmed_lead={}", unconfirmed_lead_);
-    confirmed_through_ = get_time() - unconfirmed_lead_ + kConfirmationDuration;
+    confirmed_through_ = get_time() - compute_suspected_lead(now) + kConfirmationDuration;
     if (!is_ahead && (is_reference() || std::ranges::none_of(readings, &ClockReading::is_reference))) save_time();
   }
   if (target.plausible_wall_offset) {
@@ -366,14 +430,14 @@ Duration SynchronizedClock::compute_wall_correction(const ClockTarget& target) {
   const bool has_jumped = std::chrono::abs(wall_lead) > options_.max_reference_offset;
   is_absorbing_jump_ = is_absorbing_jump_ && wall_lead < -kJumpCorrection;
   if (is_absorbing_jump_) return -kJumpCorrection;
-  if (has_jumped && ignored_wall_offset_ == Duration::zero()) {
+  if (has_jumped && std::chrono::abs(ignored_wall_offset_) <= options_.max_reference_offset) {
     STORYLOG_COVER("clock.reference_jump_ignored");
     STORYLOG_LOG(kWarning,
                  "ignoring the coordinators' wall clocks, which differ from cluster time by {}; correct them, or run "
                  "`storylog clock accept-jump`",
                  wall_lead);
   }
-  ignored_wall_offset_ = has_jumped ? wall_lead : Duration::zero();
+  ignored_wall_offset_ = has_jumped || wall_lead > options_.max_offset ? wall_lead : Duration::zero();
   return std::clamp(target.plausible_wall_offset.value_or(target.offset) - target.offset, -kMaxWallCorrection,
                     kMaxWallCorrection);
 }

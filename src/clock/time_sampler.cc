@@ -106,7 +106,8 @@ std::vector<ClockReading> TimeSampler::list_readings(MonotonicTime now, Timestam
                         .jump_count = reply.jump_count,
                         .machine = reply.machine,
                         .recorded_time = reply.recorded_time,
-                        .is_provisional = reply.is_provisional});
+                        .is_provisional = reply.is_provisional,
+                        .suspected_lead = reply.suspected_lead});
   }
   return readings;
 }

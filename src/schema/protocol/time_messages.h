@@ -31,10 +31,11 @@ struct GetTimeReply {
   MachineId machine;
   Timestamp recorded_time;      // The last cluster time in the data directory when the node started.
   bool is_provisional = false;  // `time` comes from imprecise readings, so no node should follow it.
+  Duration suspected_lead{};    // The part of `time` that may be a jump of the node's monotonic clock.
 
   STORYLOG_FIELDS((1, cluster), (2, node_name), (3, incarnation), (4, is_reference), (5, is_synchronized), (6, time),
                   (7, wall_time), (8, jump_count), (9, known_sources), (10, machine), (11, recorded_time),
-                  (14, is_provisional))
+                  (14, is_provisional), (15, suspected_lead))
 };
 
 // With default fields, this serves as a liveness check.

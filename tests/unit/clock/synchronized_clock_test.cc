@@ -315,19 +315,42 @@ TEST_P(OutageDurationTest, MinorityWithOneWrongWallClockWaitsForTheRunningNodes)
   EXPECT_LT(measure_error_ms(), 1000);  // The first samples after the partition are imprecise.
 }
 
-// See journal/bugs/undecidable-storage-faults.md.
-TEST_F(SynchronizedClockTest, KnownIssueMajorityWithOneWrongWallClockWaitsForTheRunningNodes) {
-  const std::vector<std::string> names = {"coordinator-0", "keeper-0", "keeper-1"};
-  for (const std::string& name : names) {
-    stop_node(name);
-    get_host_clock(name).step_wall_time(8 * 24h);
+struct WrongMajorityTest : SynchronizedClockTest {
+  // One keeper keeps running, but is cut off for the first ten minutes.
+  void restart_most_machines(Duration wall_step) {
+    const std::vector<std::string> names = {"coordinator-0", "keeper-0", "keeper-1"};
+    for (const std::string& name : names) {
+      stop_node(name);
+      get_host_clock(name).step_wall_time(wall_step);
+    }
+    simulator.get_network().isolate_machine("keeper-2");
+    start_processes(names);
+    simulator.run_for(10min);
+    simulator.get_network().heal_all();
+    simulator.run_for(20s);
+    EXPECT_EQ(synchronized_count, names.size());
   }
-  simulator.get_network().isolate_machine("keeper-2");
-  start_processes(names);
-  simulator.run_for(1min);
-  simulator.get_network().heal_all();
-  simulator.run_for(20s);
+};
+
+TEST_F(WrongMajorityTest, WaitsForTheRunningNodesIfItIsDaysAhead) {
+  restart_most_machines(8 * 24h);
+  EXPECT_LT(measure_error_ms(), 1000);
+}
+
+// See journal/bugs/cold-start-by-a-minority.md.
+TEST_F(WrongMajorityTest, KnownIssueWaitsForTheRunningNodesIfItIsHoursAhead) {
+  restart_most_machines(8h);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_ms(), 1000), "measure_error_ms");
+}
+
+TEST_F(SynchronizedClockTest, ManyMachinesRestartAfterAMonth) {
+  std::vector<std::string> names = {"coordinator-0"};
+  for (int index = 0; index < 100; ++index) names.push_back(fmt::format("keeper-{}", index));
+  stop_all_nodes(0s);
+  start_nodes(names);
+  stop_all_nodes(30 * 24h);
+  start_processes(names);
+  EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == names.size(); }, 30s));
 }
 
 TEST_F(SynchronizedClockTest, KeepersRestartAfterAMonthAtNewAddresses) {
@@ -337,18 +360,27 @@ TEST_F(SynchronizedClockTest, KeepersRestartAfterAMonthAtNewAddresses) {
   EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == 4; }, 10s));
 }
 
-TEST_F(SynchronizedClockTest, MostMachinesRestartAfterAMonthWithoutTheOthers) {
+TEST_F(SynchronizedClockTest, MostMachinesRestartAfterALongWeekendWithoutTheOthers) {
+  stop_all_nodes(95h);
+  start_processes({"coordinator-0", "keeper-0", "keeper-1"});
+  EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == 3; }, 10s));
+}
+
+TEST_F(SynchronizedClockTest, MostMachinesRestartAfterAMonthOnceTheJumpIsAccepted) {
   stop_all_nodes(30 * 24h);
   start_processes({"coordinator-0", "keeper-0", "keeper-1"});
+  simulator.run_for(10min);
+  ASSERT_EQ(synchronized_count, 0);
+  EXPECT_EQ(std::chrono::round<std::chrono::days>(accept_jump()), 30 * 24h);
   EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == 3; }, 10s));
 }
 
 TEST_F(SynchronizedClockTest, MostKeeperMachinesRestartWithoutTheMachineThatHasMostNodes) {
   for (const char* name : {"keeper-3", "keeper-4"}) machine_labels[name] = "keeper-2";
   start_nodes({"keeper-3", "keeper-4"});
-  stop_all_nodes(30 * 24h);
+  stop_all_nodes(95h);
   start_nodes({"coordinator-0", "keeper-0", "keeper-1"});
-  EXPECT_LT(measure_error_ms(30 * 24h), 11);
+  EXPECT_LT(measure_error_ms(95h), 11);
 }
 
 TEST_F(SynchronizedClockTest, TwoMachinesRestartAfterAMonthOnceTheJumpIsAccepted) {
@@ -578,6 +610,36 @@ TEST_F(SynchronizedClockTest, KeepersThatAgreeOutvoteTheOnlyCoordinatorAtTheStar
   EXPECT_LT(measure_error_ms(), 50);
 }
 
+struct EarlyKeepersTest : SynchronizedClockTest {
+  EarlyKeepersTest() {
+    stop_all_nodes(0s);
+    simulator.run_for(8s);
+    for (const char* name : {"keeper-0", "keeper-1", "keeper-2"}) get_host_clock(name).step_wall_time(-4s);
+    start_all_nodes();
+  }
+};
+
+// See journal/bugs/cold-start-follows-keepers-clocks.md.
+TEST_F(EarlyKeepersTest, KnownIssueOnlyCoordinatorSetsTheStartTime) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_ms(), 251), "measure_error_ms");
+}
+
+TEST_F(EarlyKeepersTest, AcceptedJumpEndsTheLag) {
+  EXPECT_EQ(std::chrono::round<std::chrono::seconds>(accept_jump()), 4s);
+  simulator.run_for(3s);
+  EXPECT_LT(measure_error_ms(), 5);
+}
+
+TEST_F(SynchronizedClockTest, AcceptedJumpCountsOnceIfTheCoordinatorsMonotonicClockHasJumpedToo) {
+  get_host_clock("coordinator-0").set_rate(3.6e9);
+  simulator.run_for(1us);
+  get_host_clock("coordinator-0").set_rate(1);
+  simulator.run_for(3s);
+  EXPECT_EQ(std::chrono::round<std::chrono::minutes>(accept_jump()), 1h);
+  simulator.run_for(5s);
+  EXPECT_LT(measure_error_ms(1h), 1000);
+}
+
 // The machine that jumps has the only coordinator, and enough keepers to fill a starting node's slots for peers.
 TEST_F(SynchronizedClockTest, StartingNodeSamplesASecondMachineBeforeAdoptingALead) {
   std::vector<std::string> names = {"keeper-a", "keeper-b", "keeper-c", "keeper-d", "keeper-e", "keeper-f"};
@@ -597,16 +659,64 @@ TEST_F(SynchronizedClockTest, StartingNodeSamplesASecondMachineBeforeAdoptingALe
   }
 }
 
-// See journal/bugs/starting-node-adopts-jumped-clock.md.
-TEST_F(SharedMachineTest, KnownIssueStartingMachineIgnoresTheJumpOfTheOnlyRunningOne) {
-  jump_clocks(0, 1h);
-  simulator.run_for(5s);
+// The parameters are the jump in seconds, and whether the other machines see it before they stop.
+struct LoneJumpTest : SharedMachineTest, testing::WithParamInterface<std::tuple<int, bool>> {
+  LoneJumpTest() {
+    const auto [jump_seconds, is_outvoted] = GetParam();
+    if (is_outvoted) {
+      jump_clocks(0, jump_seconds * 1s);
+      simulator.run_for(5s);
+    }
+    stop_machine(1);
+    stop_machine(2);
+    simulator.run_for(5s);
+    if (!is_outvoted) jump_clocks(0, jump_seconds * 1s);
+    simulator.run_for(20s);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Jumps, LoneJumpTest, testing::Combine(testing::Values(8, 3600), testing::Bool()));
+
+TEST_P(LoneJumpTest, StartingMachinesDoNotAdoptIt) {
+  start_nodes(list_nodes({1}));
+  simulator.run_for(10s);
+  start_nodes(list_nodes({2}));
+  simulator.run_for(1min);
+  EXPECT_LT(measure_error_ms(), 1000);
+}
+
+TEST_P(LoneJumpTest, IsNotSaved) {
+  simulator.run_for(10min);
+  EXPECT_LT(get_saved_lead(), 251ms);
+}
+
+TEST_P(LoneJumpTest, RestartedNodeOfTheSameMachineDoesNotConfirmIt) {
+  for (const std::string& name : list_nodes({0})) {
+    stop_node(name);
+    start_nodes({name});
+  }
+  EXPECT_LT(measure_error_ms(), 1000);
+  EXPECT_LT(get_saved_lead(), 251ms);
+}
+
+// To the machine itself, a pause of its nodes looks like a jump. Here it was one, so the other wall clocks agree.
+TEST_F(SharedMachineTest, StartingMachineAdoptsASuspectedLeadThatItsWallClockConfirms) {
   stop_machine(1);
   stop_machine(2);
-  start_processes(list_nodes({1}));
-  simulator.run_for(10s);
-  start_processes(list_nodes({2}));
-  simulator.run_for(1min);
+  jump_clocks(0, 1h);
+  step_wall_clocks(1, 1h);
+  simulator.run_for(3s);
+  start_nodes(list_nodes({1}));
+  simulator.run_for(3s);
+  EXPECT_LT(measure_error_ms(1h), 1000);
+}
+
+// See journal/bugs/starting-node-adopts-jumped-clock.md.
+TEST_F(SharedMachineTest, KnownIssueStartingMachineIgnoresTheFastClockOfTheOnlyRunningOne) {
+  stop_machine(1);
+  stop_machine(2);
+  run_at_rate(0, 2, 1min);
+  start_nodes(list_nodes({1}));
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_ms(), 1000), "measure_error_ms");
 }
 
