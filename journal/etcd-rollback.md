@@ -18,7 +18,7 @@ Only its node writes a witness key, and only under the condition itself, so nobo
 writes the key, so a running node detects the loss of any confirmed write of its own. A node that only read a lost write
 does not, which two additions narrow: each node writes every 5 s, and the first to detect a rollback marks that etcd
 for all others. The remaining seconds are covered by a manual comparison of revisions, which is valid because it
-happens before anything writes.
+happens before anything writes. [Later checks](bugs/etcd-snapshot-goes-unnoticed.md) cover the writes that a node has only seen.
 
 A watch cannot carry a condition. It starts directly after a guarded listing, on the member that answered, and ends with
 that member's process.

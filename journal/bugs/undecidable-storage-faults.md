@@ -21,10 +21,6 @@ Where a fix exists and was not built, the entry says so. [A wrong majority of cl
 `DATA_LOSS` for every new story. That could be limited to the stories that are created before `story accept-loss '*'`, but the first appends of the restarted jobs create exactly those, and their plain replays would fail for good.
 [No answer about a range changes](restored-story-short-replay.md#why-the-default-replay-stays-complete). Expected failure: `test_replay_reports_a_deletion_or_creation_after_the_backup[c/newer]`.
 
-**A snapshot of etcd goes unnoticed.** [A node detects](../etcd-rollback.md) the loss of its own writes, and then stops the others. It misses a snapshot that lacks only another node's writes while that node is down, or its own of the last second before a crash.
-An exact check needs an etcd write and an fsync before each reply is used, also during a failover. Comparing a reply's revision with the highest observed one would narrow the case, until other writers have raised the revision again. Neither was built.
-Expected failure: `EtcdTest.KnownIssueGuardRefusesASnapshotThatLacksAnotherNodesWrite`.
-
 **Deletions from a full archive read as `DATA_LOSS` without etcd.** A store that takes no write cannot record why an object is absent, and only a deletion ends that state, so the objects equal those of a real loss. One error stands for another, only for
 events that are obsolete, and until the mirror is written again. A marker whose deletion precedes the others could turn the answer into `UNAVAILABLE`, also for real losses. It needs a new format, and a restore would still have to choose. It was not built.
 Expected failure: `ArchiveLimitTest.KnownIssueDeletionFromAFullArchiveIsNoLoss`.

@@ -7,6 +7,8 @@
 
 namespace storylog {
 
+constexpr std::string_view kRevisionMarkerPrefix = "witnesses/";
+
 // How much of the metadata's history one node depends on.
 struct KnownRevisions {
   Revision written;   // Of the node's last confirmed transaction.
@@ -20,7 +22,8 @@ struct MetadataGuard {
   std::string cluster_key;  // Must have `cluster_value`.
   std::string cluster_value;
   // Must have been written at `revisions.written` or later. Every transaction of the node writes it, and no other
-  // node does, so the writes of others cannot conceal a rollback.
+  // node does, so the writes of others cannot conceal a rollback. Likewise, the store must have `revisions.observed`,
+  // and the last write below kRevisionMarkerPrefix that a watch has reported.
   std::string revision_marker_key;
   // Must be absent. The first node that detects a rollback creates it, and so stops all other nodes too.
   std::string rollback_key;
@@ -35,7 +38,8 @@ struct MetadataGuard {
 class GuardedStore : public MetadataStore {
  public:
   // Makes every later read and transaction depend atomically on `guard`. If a condition does not hold, the request
-  // has no effect, and fails with kUnavailable after a call of `on_violation`. Call it at most once.
+  // fails with kUnavailable after a call of `on_violation`. It has no effect, unless only its reply shows that the
+  // store lacks an observed revision. Call it at most once.
   virtual void set_guard(MetadataGuard guard) = 0;
 
   // Like get_key, but reads whatever store answers.

@@ -2,6 +2,8 @@
 
 #include "core/logging.h"
 #include "core/serialization.h"
+#include "metadata/mirror/mirror_objects.h"
+#include "storage/object_store/directory_object_store.h"
 
 namespace storylog {
 namespace {
@@ -30,13 +32,20 @@ RollbackDetector::RollbackDetector(Runtime& runtime, GuardedStore& store, std::s
   } else if (stored.error().code != ErrorCode::kNotFound) {
     STORYLOG_LOG(kWarning, "relying on other nodes to detect an earlier rollback of etcd: {}", stored.error().message);
   }
-  store_.set_guard({.cluster_key = kClusterKey,
-                    .cluster_value = serialize_versioned(cluster),
-                    .revision_marker_key = fmt::format("witnesses/{}/{:016x}", identity.name, identity.disk),
-                    .rollback_key = kRolledBackKey,
-                    .revisions = saved_revisions_,
-                    .on_violation = std::move(on_violation),
-                    .adopt_cluster_value = std::move(adopt_cluster_value)});
+  initial_write_revision_ = saved_revisions_.written;
+  // The file lags by a second, but a mirror has each change before a coordinator acts on it.
+  KnownRevisions revisions = saved_revisions_;
+  const auto mirror = create_directory_object_store(file_system_, directory_, 0);
+  if (const Result<Revision> mirrored = find_mirrored_revision(*mirror, cluster))
+    revisions.observed = std::max(revisions.observed, *mirrored);
+  store_.set_guard(
+      {.cluster_key = kClusterKey,
+       .cluster_value = serialize_versioned(cluster),
+       .revision_marker_key = fmt::format("{}{}/{:016x}", kRevisionMarkerPrefix, identity.name, identity.disk),
+       .rollback_key = kRolledBackKey,
+       .revisions = revisions,
+       .on_violation = std::move(on_violation),
+       .adopt_cluster_value = std::move(adopt_cluster_value)});
 }
 
 RollbackDetector::~RollbackDetector() {
@@ -47,6 +56,8 @@ RollbackDetector::~RollbackDetector() {
 // Every write is a Raft commit. The other roles keep their interval, so they still detect any older copy, and a keeper
 // cannot start before one node of the cluster runs.
 void RollbackDetector::write_revision_marker() {
+  // Nodes that wait for a coordinator would raise an outdated store's revision above the one that it has observed.
+  if (store_.get_known_revisions().written == initial_write_revision_) return;
   if (role_ == NodeRole::kKeeper && is_store_busy_ && runtime_.generate_random() % kIntervalsPerBusyWrite != 0) return;
   store_.commit_transaction({}, [this](const Result<std::optional<Revision>>& revision) {
     if (!revision || !*revision) return;

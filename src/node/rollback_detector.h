@@ -11,9 +11,9 @@
 
 namespace storylog {
 
-// Keeps a node from using metadata that lacks any of its own writes. It guards the store, writes to it every few
-// seconds so that every older copy is recognizable, and saves the known revisions in the data directory every second
-// and on destruction. A keeper writes less often while the store is busy.
+// Keeps a node from using metadata that lacks a write that it has made or seen. It guards the store, writes to it every
+// few seconds so that every older copy is recognizable, and saves the known revisions in the data directory every
+// second and on destruction. A keeper writes less often while the store is busy.
 class RollbackDetector {
  public:
   // The references must outlive the rollback detector, and the caller must have locked `directory`.
@@ -34,6 +34,7 @@ class RollbackDetector {
   const std::string directory_;
   const NodeRole role_;
   KnownRevisions saved_revisions_;
+  Revision initial_write_revision_;
   Revision last_write_revision_;
   MonotonicTime last_write_time_;
   bool is_store_busy_ = false;

@@ -172,6 +172,24 @@ def test_starting_nodes_refuse_an_old_snapshot_whose_revision_has_overtaken_thei
     history.check_recovery()
 
 
+def test_coordinator_refuses_a_snapshot_that_lacks_the_last_second_before_a_crash(start_with_history, tmp_path):
+    cluster, etcd, history = start_with_history()
+    paths = [Path(node["data_directory"], "etcd_revision") for node in list_servers(cluster)]
+    wait_until(lambda: all(path.exists() for path in paths))
+    contents = [path.read_bytes() for path in paths]
+    etcd.run_etcdctl("snapshot", "save", tmp_path / "old.db")
+    history.append_events("c/new", wait_for_archive=False)
+    stop_servers(cluster, signal.SIGKILL)
+    for path, content in zip(paths, contents, strict=True):
+        path.write_bytes(content)  # As if the crash had preceded the next save.
+    etcd.restore_snapshot(tmp_path / "old.db")
+    cluster.restart_node("etcd-0")
+
+    cluster.run_local_command("restart", "coordinator-0", expected_status=1)
+    assert REFUSAL in cluster.read_log("coordinator-0")
+    assert "/storylog/rolled_back" in etcd.list_keys()
+
+
 def test_restores_a_snapshot_of_the_stopped_cluster(start_with_history, tmp_path):
     cluster, etcd, history = start_with_history(etcd_members=3)
     history.append_events("c/old", wait_for_archive=False)

@@ -149,7 +149,7 @@ class EtcdStore final : public GuardedStore {
   std::unique_ptr<MetadataWatch> watch_keys(const std::string& prefix, Revision revision,
                                             Callback<std::vector<KeyChange>> callback) override {
     callback = [this, on_changes = std::move(callback)](Result<std::vector<KeyChange>> changes) {
-      if (guard_ && changes) guard_->observe_revision(changes->back().revision);
+      if (guard_ && changes) guard_->observe_changes(*changes);
       on_changes(std::move(changes));
     };
     return std::make_unique<etcd::EtcdWatch>(runtime_, client_, codec_, prefix, revision, watch_probe_interval_,

@@ -1,6 +1,7 @@
 #include "metadata/mirror/mirror_objects.h"
 
 #include <future>
+#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -176,6 +177,18 @@ Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& sto
   const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
   if (!objects) return objects.error();
   return objects->empty() ? std::nullopt : std::optional(objects->back().position);
+}
+
+Result<Revision> find_mirrored_revision(ObjectStore& store, const ClusterRecord& cluster) {
+  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  if (!objects) return objects.error();
+  for (const ListedObject& listed : *objects | std::views::reverse) {
+    if (listed.position.generation != cluster.recoveries.size()) continue;
+    const Result<std::optional<MirrorObject>> object = read_mirror_object(store, listed.info);
+    if (!object) return object.error();
+    if (*object) return (*object)->recovery == cluster.get_last_recovery() ? listed.position.revision : Revision();
+  }
+  return Revision();
 }
 
 Result<MirrorPosition> find_gapless_position(ObjectStore& store) {

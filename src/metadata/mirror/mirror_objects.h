@@ -66,6 +66,9 @@ Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTrunca
 // Returns the position of the newest listed object, readable or not; nullopt if there is none.
 Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& store);
 
+// Returns the revision of the newest intact object, if that mirrors the current recovery of `cluster`; otherwise zero.
+Result<Revision> find_mirrored_revision(ObjectStore& store, const ClusterRecord& cluster);
+
 // Returns the position that the newest listed snapshot and its continuations reach without a gap; zero if there is no
 // snapshot. It needs one listing, and reads no object.
 Result<MirrorPosition> find_gapless_position(ObjectStore& store);

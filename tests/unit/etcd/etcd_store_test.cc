@@ -169,14 +169,66 @@ TEST_F(EtcdTest, GuardedReadsTakeNoRevision) {
   EXPECT_EQ(list_keys("key").revision, revision);
 }
 
-// See journal/bugs/undecidable-storage-faults.md. The node has read a write that this etcd lacks, but none of its own.
-TEST_F(EtcdTest, KnownIssueGuardRefusesASnapshotThatLacksAnotherNodesWrite) {
-  start_members(1);
-  const Revision revision = write_keys({{"cluster", "id"}, {"witness", ""}});
+// The node has read one write that this etcd lacks, but none of its own.
+struct OutdatedSnapshotTest : EtcdTest {
+  void SetUp() override {
+    start_members(1);
+    const Revision revision = write_keys({{"cluster", "id"}, {"witnesses/own", ""}, {"witnesses/other", ""}});
+    guard.revisions = {.written = revision, .observed = {revision.value + 1}};
+  }
+
+  bool is_marked() {
+    open_store(endpoints, "/test");
+    return get_key("rolled_back").has_value();
+  }
+
+  MetadataGuard guard{"cluster", "id", "witnesses/own", "rolled_back", {}, [](const Error&) {}};
+};
+
+TEST_F(OutdatedSnapshotTest, ReadIsRefused) {
+  store->set_guard(guard);
+  EXPECT_ANY_THROW(get_key("key"));
+  EXPECT_TRUE(is_marked());
+}
+
+TEST_F(OutdatedSnapshotTest, WriteThatTakesTheObservedRevisionIsRefused) {
+  store->set_guard(guard);
+  EXPECT_ANY_THROW(commit_transaction({}));
+  EXPECT_TRUE(is_marked());
+}
+
+TEST_F(OutdatedSnapshotTest, WatchedWriteIsMissedAlthoughOtherWritesHaveRaisedTheRevision) {
   write_keys({{"key", "written after the rollback"}});
-  store->set_guard(
-      {"cluster", "id", "witness", "rolled_back", {.written = revision, .observed = {revision.value + 1}}});
+  const std::unique_ptr<Network> network = (*create_tls_decorator(tls_files, TlsPeer::kEtcd))(runtime.get_network());
+  etcd::GatewayClient client(runtime, *network, {.endpoints = endpoints});
+  const etcd::MessageCodec codec("/test/");
+  etcd::RequestGuard request_guard(client, codec, guard);
+  request_guard.observe_changes({{"witnesses/other", "", guard.revisions.observed}});
+  EXPECT_ANY_THROW(wait_for_value<json::object>([&](auto callback) { request_guard.send_reads({}, callback); }));
+  EXPECT_TRUE(is_marked());
+}
+
+// See journal/bugs/etcd-snapshot-goes-unnoticed.md.
+TEST_F(OutdatedSnapshotTest, KnownIssueStartingNodeRefusesItAlthoughOtherWritesHaveRaisedTheRevision) {
+  write_keys({{"key", "written after the rollback"}});
+  store->set_guard(guard);
   EXPECT_NONFATAL_FAILURE(EXPECT_ANY_THROW(get_key("key")), "get_key");
+}
+
+TEST_F(EtcdTest, GuardWithAWatchedMarkerAllowsTheLargestTransactions) {
+  start_members(1);
+  const Revision revision = write_keys({{"cluster", "id"}});
+  store->set_guard({"cluster", "id", "witnesses/own", "rolled_back"});
+  start_watch("witnesses/", revision);
+  commit_transaction({});
+  ASSERT_TRUE(run_until(runtime, [&] { return !changes.empty(); }));
+  Transaction transaction;
+  while (transaction.writes.size() < Transaction::kMaxOperationCount) {
+    transaction.writes.push_back({fmt::format("key/{}", transaction.writes.size()), ""});
+    if (transaction.writes.size() + 2 > Transaction::kMaxOperationCount) {
+      EXPECT_TRUE(commit_transaction(transaction));
+    }
+  }
 }
 
 TEST_F(EtcdTest, PageRequestFailsIfItsReplyIsOlderThanAnObservedRevision) {
