@@ -12,9 +12,16 @@
 **Cost.** `restore latest` and `archive replay --backup latest` read the mirror of each other lineage that has a backup from after this one's start. They now need a name at the site of an
 original whose archive ends before the restore of another lineage, which includes an archive that a finished `restore` has just set back. No format changes; 0.5.0 reads only the marker's prefix.
 
-**What cannot be fixed.** If the original has made no backup since a rehearsal's restore, the rehearsal's archive selects the rehearsal's backup. The archive and the location are then byte for byte those of a real
-restore at that time, whose backups `latest` must select. Refusing both would end `latest` for every restored cluster.
-
 **Tests.** `BackupRestoreTest.OnlyAnUnfinishedRestoreOfLatestNamesItsLineage`, and in `BackupSelectionTest`: `UnfinishedRestoreOfLatestKeepsItsLineage`, `RestoredClusterMayShareItsLocationWithItsRehearsal`,
 `ArchiveOfARehearsalDecidesNothingAlthoughItHasOnlyTheNewestBackups` and `ArchiveOfAnAbandonedSiteDecidesNothingOnceItsSuccessorHasABackup`.
 `BackupsOfARehearsalNeverStandForTheOriginals` now states that the original ran when the rehearsal began; without that, it is the last row.
+
+## A rehearsal whose original has made no backup since
+
+The rehearsal's archive still selected the rehearsal's backup. The archive and the location are then byte for byte those of a real restore, so no choice is right in both cases.
+
+**Fix.** `restore latest` and `archive replay --backup latest` refuse both, and list the candidates.
+
+**Cost.** A restored cluster that has a backup of its own needs a name for those two commands, as long as the location has backups from before its restore. `verify` and `delete` do not.
+
+**Test.** `ArchiveOfARehearsalDecidesNothingAlthoughTheOriginalHasMadeNoBackupSince`. Three assertions that required the old choice now require the refusal, or have no backup of the original.

@@ -18,17 +18,21 @@ backup has, and a recovery resumes above it by the margin that it uses for an in
 
 That costs a read of the mirror, one small object for each replacement, and the recovery's wait of up to 36 s. A cluster whose time was far ahead stays ahead; restoring into an empty archive avoids that, and gives up this protection. Both commands must be of this release.
 
-**Options if the archive is lost too, none of them built.**
+**Fixed if the backup shows the lead.** Its manifest has both the cluster's time and the clock of `backup create`. If no replaced mirror has the time, `backup restore` now refuses a backup whose cluster time led that clock, or leads its own,
+by over 10 s, and asks for `--resume-after`. It does not adopt the lead itself, because a wrong clock of the backup's machine would move the cluster ahead for good. The cost is that refusal, also where the downtime was long enough.
+`BackupRestoreTest.BackupOfAClusterThatWasAheadNeedsTheTimeThatItReached` shows it.
+
+**What remains** are the histories of the argument above, in which the backup shows nothing: the lead arose after it, or the machine that made it shared a lead that is smaller than the backup's age,
+or only the machines that run `recover` and the nodes are behind. These options do not cover them:
 
 | Option | Why not |
 |---|---|
 | A larger margin | It moves every restored cluster into the future, and any D above it still fails |
-| Record the cluster's lead over the clock of `backup create` | It covers a constant offset, and only if that command runs on a machine with a correct clock. One with a wrong clock moves the restored cluster ahead for good |
 | Let `backup restore` wait for that lead, if it is a few minutes | A real downtime is longer anyway, and the runbook makes backups on one of the cluster's machines |
 | Resume above the location's newest backup | The time after that one is refilled all the same |
 | Never close a range beyond a bound that the backup location has | Writes would stop when backups do |
-| Ask the operator for the time | It is the workaround below, as an option |
+| Always ask the operator for the time | An operator who knows of no lead answers with the wall clock |
 
-**Workaround.** If the lost cluster's time may have been ahead, wait before `recover` until the new clocks have passed the latest time that it can have reached.
+**Workaround.** If the lost cluster's time may have been ahead, give `--resume-after`.
 
 **Test.** `RecoveryTest.KnownIssueRestoreOfAnOlderBackupResumesAboveTheLostClusterAlthoughTheWallClocksWereSetBack` is an expected failure.

@@ -1,4 +1,6 @@
 #include "cli/archive_command.h"
+#include "cli/read_options.h"
+#include "client/read/plan/read_planner.h"
 #include "recovery/backup/backup_creation.h"
 #include "recovery/backup/backup_deletion.h"
 #include "recovery/backup/backup_restore.h"
@@ -13,6 +15,7 @@ struct BackupArguments {
   std::string name;
   bool copies_all = false;
   RestoreOptions restore;
+  std::optional<std::string> resume_after;
   DeletionRequest deletion;
 };
 
@@ -151,6 +154,10 @@ Result<ExitStatus> run_restore(const BackupContext& context) {
   const Result<Backup> backup = load_named_backup(location, arguments.name, BackupUse::kRecovery, options, runtime);
   RestoreOptions restore_options = arguments.restore;
   restore_options.is_latest = arguments.name == kLatestBackupName;
+  std::optional<TimeBound> resume_after;
+  if (auto parsed = parse_time_option("--resume-after", arguments.resume_after, resume_after); !parsed)
+    return parsed.error();
+  if (resume_after) restore_options.resume_after = resolve_bound(*resume_after, runtime.get_wall_time());
   const Result<std::vector<std::string>> paths = backup ? list_backup_stories(location, *backup) : backup.error();
   const Result<RestoredBackup> result =
       paths ? restore_backup(location, *backup, options.archive, runtime, restore_options) : paths.error();
@@ -233,6 +240,8 @@ void declare_backup_commands(Command& root) {
                    "Accept this cluster's archive, and delete all in it that the backup lacks. Stop every node first");
   restore.add_flag("--allow-damage", restore_arguments.restore.allows_damage,
                    "Finish although objects of the backup are missing or damaged; their ranges are lost");
+  restore.add_option("--resume-after", restore_arguments.resume_after,
+                     "The latest time that the lost cluster can have reached, if its clock was ahead, such as now+5m");
 
   Command& deletion = group.add_subcommand("delete", "Delete backups, and the objects that no remaining backup has");
   DeletionRequest& request = set_backup_action<run_delete>(deletion).deletion;

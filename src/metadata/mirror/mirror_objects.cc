@@ -1,7 +1,6 @@
 #include "metadata/mirror/mirror_objects.h"
 
 #include <future>
-#include <ranges>
 #include <set>
 #include <sstream>
 
@@ -71,15 +70,17 @@ Result<std::optional<MirrorObject>> read_mirror_object(ObjectStore& store, const
 }
 
 // An S3 server may answer for a torn object as in an outage. It counts as damaged if listings succeed meanwhile.
-Result<std::optional<MirrorObject>> read_superseded_object(ObjectStore& store, const ObjectInfo& info) {
+Result<std::optional<MirrorObject>> read_unless_unreadable(ObjectStore& store, const ObjectInfo& info) {
   constexpr int kMaxAttemptCount = 3;
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
     Result<std::optional<MirrorObject>> object = read_mirror_object(store, info);
     if (object || object.error().code != ErrorCode::kUnavailable || !list_mirror_objects(store)) return object;
   }
-  STORYLOG_LOG(kWarning, "ignoring the unreadable, superseded metadata object {}", info.key);
+  STORYLOG_LOG(kWarning, "ignoring the unreadable metadata object {}", info.key);
   return std::nullopt;
 }
+
+using ObjectReader = decltype(&read_mirror_object);
 
 bool is_continuation(const ListedObject& object, MirrorPosition position) {
   return object.position.generation == position.generation && object.base_revision &&
@@ -87,7 +88,7 @@ bool is_continuation(const ListedObject& object, MirrorPosition position) {
 }
 
 Result<void> apply_continuations(ObjectStore& store, const std::vector<ListedObject>& objects, MirrorObject& state,
-                                 decltype(&read_mirror_object) read_object = read_mirror_object) {
+                                 ObjectReader read_object) {
   for (const ListedObject& object : objects) {
     if (!is_continuation(object, state.position)) continue;
     const Result<std::optional<MirrorObject>> changes = read_object(store, object.info);
@@ -99,18 +100,38 @@ Result<void> apply_continuations(ObjectStore& store, const std::vector<ListedObj
 
 // Every later object reveals changes that `state` lacks, unless another restore or an interrupted put has left it.
 Result<std::optional<MirrorTruncation>> find_truncation(ObjectStore& store, const std::vector<ListedObject>& objects,
-                                                        const MirrorObject& state) {
+                                                        const MirrorObject& state, ObjectReader read_object) {
   for (const ListedObject& object : objects) {
     if (object.position <= state.position) continue;
     const bool is_same_generation = object.position.generation == state.position.generation;
     const bool follows_gap = !is_same_generation || object.base_revision > state.position.revision;
     if (object.info.key.ends_with(kTemporaryKeySuffix) && !(object.base_revision && follows_gap)) continue;
-    const Result<std::optional<MirrorObject>> later = read_mirror_object(store, object.info);
+    const Result<std::optional<MirrorObject>> later = read_object(store, object.info);
     if (!later) return later.error();
     if (*later && is_same_generation && (*later)->recovery && (*later)->recovery != state.recovery) continue;
     return MirrorTruncation{object.info.key, !*later};
   }
   return std::nullopt;
+}
+
+Result<std::optional<MirrorObject>> load_newest_state(ObjectStore& store, MirrorTruncation* truncation,
+                                                      ObjectReader read_object) {
+  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  if (!objects) return objects.error();
+  std::optional<MirrorObject> state;
+  for (auto object = objects->rbegin(); object != objects->rend() && !state; ++object) {
+    if (object->base_revision) continue;
+    Result<std::optional<MirrorObject>> snapshot = read_object(store, object->info);
+    if (!snapshot) return snapshot;
+    state = std::move(*snapshot);
+  }
+  if (!state) return state;
+  if (auto applied = apply_continuations(store, *objects, *state, read_object); !applied) return applied.error();
+  const Result<std::optional<MirrorTruncation>> found = find_truncation(store, *objects, *state, read_object);
+  if (!found) return found.error();
+  state->is_truncated = found->has_value();
+  if (*found && truncation != nullptr) *truncation = **found;
+  return state;
 }
 
 }  // namespace
@@ -155,22 +176,11 @@ Result<void> delete_superseded_objects(ObjectStore& store, const ObjectInfo& sna
 }
 
 Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTruncation* truncation) {
-  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
-  if (!objects) return objects.error();
-  std::optional<MirrorObject> state;
-  for (auto object = objects->rbegin(); object != objects->rend() && !state; ++object) {
-    if (object->base_revision) continue;
-    Result<std::optional<MirrorObject>> snapshot = read_mirror_object(store, object->info);
-    if (!snapshot) return snapshot;
-    state = std::move(*snapshot);
-  }
-  if (!state) return state;
-  if (auto applied = apply_continuations(store, *objects, *state); !applied) return applied.error();
-  const Result<std::optional<MirrorTruncation>> found = find_truncation(store, *objects, *state);
-  if (!found) return found.error();
-  state->is_truncated = found->has_value();
-  if (*found && truncation != nullptr) *truncation = **found;
-  return state;
+  return load_newest_state(store, truncation, read_mirror_object);
+}
+
+Result<std::optional<MirrorObject>> load_readable_mirror(ObjectStore& store) {
+  return load_newest_state(store, nullptr, read_unless_unreadable);
 }
 
 Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& store) {
@@ -180,9 +190,10 @@ Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& sto
 }
 
 Result<Revision> find_mirrored_revision(ObjectStore& store, const ClusterRecord& cluster) {
-  const Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
+  Result<std::vector<ListedObject>> objects = list_mirror_objects(store);
   if (!objects) return objects.error();
-  for (const ListedObject& listed : *objects | std::views::reverse) {
+  std::ranges::reverse(*objects);
+  for (const ListedObject& listed : *objects) {
     if (listed.position.generation != cluster.recoveries.size()) continue;
     const Result<std::optional<MirrorObject>> object = read_mirror_object(store, listed.info);
     if (!object) return object.error();
@@ -219,10 +230,10 @@ Result<std::vector<MirrorObject>> load_other_mirrors(ObjectStore& store, const M
   std::set<RecoveryId> recoveries = {newest.recovery};
   for (auto object = objects->rbegin(); object != objects->rend(); ++object) {
     if (object->base_revision || (object->position.generation == 0 && recoveries.contains({}))) continue;
-    Result<std::optional<MirrorObject>> snapshot = read_superseded_object(store, object->info);
+    Result<std::optional<MirrorObject>> snapshot = read_unless_unreadable(store, object->info);
     if (!snapshot) return snapshot.error();
     if (!*snapshot || !recoveries.insert((*snapshot)->recovery).second) continue;
-    if (auto applied = apply_continuations(store, *objects, **snapshot, read_superseded_object); !applied)
+    if (auto applied = apply_continuations(store, *objects, **snapshot, read_unless_unreadable); !applied)
       return applied.error();
     states.push_back(std::move(**snapshot));
   }
@@ -251,7 +262,7 @@ Result<void> visit_mirror_history(ObjectStore& store, const MirrorObject& newest
       const ListedObject& next = (*objects)[reads.size()];
       // Snapshots can be large, so only one is in memory at a time.
       reads.push_back(std::async(next.base_revision ? std::launch::async : std::launch::deferred,
-                                 read_superseded_object, std::ref(store), next.info));
+                                 read_unless_unreadable, std::ref(store), next.info));
     }
     const Result<std::optional<MirrorObject>> object = reads[index].get();
     if (!object) return object.error();

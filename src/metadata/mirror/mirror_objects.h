@@ -62,6 +62,8 @@ Result<void> delete_superseded_objects(ObjectStore& store, const ObjectInfo& sna
 // Returns the newest state that the intact objects prove, as a snapshot; nullopt if there is none. It is a state that
 // etcd had, so no transaction is split. If it is truncated, `truncation` receives the reason.
 Result<std::optional<MirrorObject>> load_mirror(ObjectStore& store, MirrorTruncation* truncation = nullptr);
+// Likewise, but an object counts as damaged if its reads keep failing while listings succeed, as with a bad sector.
+Result<std::optional<MirrorObject>> load_readable_mirror(ObjectStore& store);
 
 // Returns the position of the newest listed object, readable or not; nullopt if there is none.
 Result<std::optional<MirrorPosition>> find_last_mirror_position(ObjectStore& store);

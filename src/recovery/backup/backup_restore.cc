@@ -62,6 +62,19 @@ std::optional<Lineage> parse_marker_lineage(std::string_view key) {
   return restore.ec == std::errc() ? std::optional(lineage) : std::nullopt;
 }
 
+// A recovery resumes at the wall clocks, which are then no bound of the time that the cluster reached after the backup.
+Result<void> check_wall_clocks(const BackupManifest& manifest, Timestamp wall_time) {
+  constexpr Duration kMaxLead = 10s;  // A recovery without logs waits longer than this.
+  const bool is_host_behind = wall_time < manifest.created_at;
+  const Duration lead = manifest.metadata_time - std::min(wall_time, manifest.created_at);
+  if (lead <= kMaxLead) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "the backup's cluster time {} leads the clock of {} by at least {}, so the restored cluster could "
+                    "store events in ranges that were read as complete; correct the clocks or, if they are right, give "
+                    "--resume-after with the latest time that the lost cluster can have reached",
+                    manifest.metadata_time, is_host_behind ? "this machine" : "the machine that made it", lead);
+}
+
 class Restore {
  public:
   Restore(ObjectStore& location, const Backup& backup, std::vector<ArchiveMember> members,
@@ -165,9 +178,11 @@ class Restore {
     Result<std::vector<std::string>> keys =
         options_.allows_damage ? std::vector<std::string>() : list_damaged_keys(archive);
     if (!keys || !keys->empty()) return keys;
-    const Result<void> recorded =
+    const Result<bool> is_known =
         record_replaced_time(archive, backup_.manifest.cluster, backup_.manifest.metadata_time);
-    return recorded ? keys : recorded.error();
+    if (!is_known) return is_known.error();
+    is_reached_time_known_ = *is_known;
+    return keys;
   }
 
   // The archive may have regained what it had lost when the backup was made. Records the files that must therefore
@@ -191,11 +206,29 @@ class Restore {
     return *is_at_risk ? unknown_losses : std::vector<ArchiveLoss>();
   }
 
-  Result<void> mark_unfinished() { return replace_markers(restore_owner_); }
+  Result<void> record_resume_time(ObjectStore& archive) const {
+    if (options_.resume_after.value_or(Timestamp()) <= backup_.manifest.metadata_time) return {};
+    return record_reached_time(archive, backup_.manifest.cluster, options_.resume_after.value());
+  }
+
+  Result<void> mark_unfinished(DestinationState state, Timestamp wall_time) {
+    // An unfinished restore has passed the check, and may have deleted the mirror that had the time.
+    const bool needs_check =
+        state != DestinationState::kUnfinished && !is_reached_time_known_ && !options_.resume_after;
+    const Result<void> checked = needs_check ? check_wall_clocks(backup_.manifest, wall_time) : Result<void>();
+    return checked ? replace_markers(restore_owner_) : checked;
+  }
+
+  Result<void> finish_without_copies(ObjectStore& archive) {
+    const Result<void> recorded = record_resume_time(archive);
+    return recorded ? mark_finished() : recorded;
+  }
+
   Result<void> mark_finished() { return replace_markers(cluster_owner_); }
 
   // `archive` requires the markers of an unfinished restore.
   Result<RestoredBackup> copy_objects(ObjectStore& archive, bool was_empty) {
+    if (auto recorded = record_resume_time(archive); !recorded) return recorded.error();
     const Result<void> copied = visit_parts(archive, [&](const BackupPart& part) {
       std::ranges::copy(part.lost_index_keys, std::back_inserter(result_.damaged_keys));
       return visit_part_objects(part, [&](const BackupObject& object) { return copy_object(archive, object); });
@@ -312,6 +345,7 @@ class Restore {
   const LocationOwner cluster_owner_ = LocationOwner::make_archive(backup_.manifest.cluster);
   std::map<std::string, uint64_t> present_sizes_;  // Of the destination's objects in the current part, by key.
   std::set<SegmentFileId> missing_files_;          // See find_missing_files.
+  bool is_reached_time_known_ = false;
   std::mutex mutex_;
   RestoredBackup result_;
 };
@@ -345,7 +379,7 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
                         "every node and give --replace to delete all that the backup lacks",
                         first_location);
     }
-    if (auto marked = restore.mark_finished(); !marked) return marked.error();
+    if (auto marked = restore.finish_without_copies(*archive); !marked) return marked.error();
     return RestoredBackup{.is_finished = true};
   }
 
@@ -362,7 +396,7 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
     if (!members) return members.error();
   }
 
-  if (auto marked = restore.mark_unfinished(); !marked) return marked.error();
+  if (auto marked = restore.mark_unfinished(*state, runtime.get_wall_time()); !marked) return marked.error();
   const auto archive = create_partitioned_object_store(std::move(*members), *restore_owner);
   Result<RestoredBackup> result = restore.copy_objects(*archive, *state == DestinationState::kEmpty);
   if (auto marked = result && result->is_finished ? restore.mark_finished() : Result<void>(); !marked)

@@ -10,6 +10,7 @@ struct RestoreOptions {
   bool replaces_archive = false;  // The destination may hold an archive of the backup's cluster, or one without events.
   bool allows_damage = false;     // Finish although stored objects are missing or damaged.
   bool is_latest = false;         // The backup was given as kLatestBackupName. See find_restored_lineage.
+  std::optional<Timestamp> resume_after;  // The latest time that the lost cluster can have reached.
 };
 
 struct RestoredBackup {
@@ -25,7 +26,8 @@ struct RestoredBackup {
 
 // Makes the archive that `destination` names equal to `backup`. Blocks, and only reads `location`. Returns
 // kInvalidArgument, and changes nothing, unless the destination is empty, holds an unfinished restore of any backup,
-// already equals this one, or may be replaced.
+// already equals this one, or may be replaced. So it does if the backup shows that the lost cluster's time led the wall
+// clocks, and neither the replaced archive nor `options.resume_after` says how far it got.
 //
 // Invariant: while objects change, the destination has the markers of an unfinished restore in place of the cluster's,
 // so no node or command takes it for an archive. Objects that the backup lacks are deleted after all copies are made,

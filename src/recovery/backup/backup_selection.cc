@@ -55,15 +55,13 @@ Result<bool> is_rehearsal_of(ObjectStore& location, const LineageBackups& other,
   return is_descendant && std::min(identity->period.start, other.oldest_time) < end;
 }
 
-// Returns whether production may have continued in another lineage: one that outlasted the restore of `own`, which is
-// then a rehearsal, or one that was restored after its end.
-Result<bool> may_be_superseded(ObjectStore& location, const Lineages& lineages, const Lineage& own,
-                               LineagePeriod period) {
-  period.start = own.last_restore ? std::min(period.start, lineages.at(own).oldest_time) : Timestamp::min();
-  period.end = std::max(period.end, lineages.at(own).newest->manifest.metadata_time);
+// Returns whether production may have continued in another lineage. That can be any but a rehearsal of `own`: if `own`
+// is a rehearsal, its original may be running without having made a further backup.
+Result<bool> may_be_superseded(ObjectStore& location, const Lineages& lineages, const Lineage& own, Timestamp end) {
+  end = std::max(end, lineages.at(own).newest->manifest.metadata_time);
   for (const auto& [lineage, other] : lineages) {
-    if (lineage == own || other.newest->manifest.metadata_time <= period.start) continue;
-    const Result<bool> is_rehearsal = is_rehearsal_of(location, other, own.last_restore, period.end);
+    if (lineage == own) continue;
+    const Result<bool> is_rehearsal = is_rehearsal_of(location, other, own.last_restore, end);
     if (!is_rehearsal) return is_rehearsal.error();
     if (!*is_rehearsal) return true;
   }
@@ -89,7 +87,7 @@ Result<std::string> select_latest_backup(ObjectStore& location, const std::vecto
     lineages.try_emplace(*lineage, LineageBackups{&backup}).first->second.oldest_time = backup.manifest.metadata_time;
   }
   if (own && lineages.contains(*own)) {
-    const Result<bool> is_ambiguous = may_be_superseded(location, lineages, *own, archive.period);
+    const Result<bool> is_ambiguous = may_be_superseded(location, lineages, *own, archive.period.end);
     if (!is_ambiguous) return is_ambiguous.error();
     if (!*is_ambiguous) return lineages.at(*own).newest->name;
   }

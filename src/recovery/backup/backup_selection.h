@@ -56,8 +56,8 @@ Result<Lineage> read_lineage(ObjectStore& location, const BackupManifest& manife
 void sort_by_age(std::vector<ListedBackup>& backups);
 
 // Returns the element of `names` that `name` stands for, or kNotFound. kLatestBackupName stands for the newest backup
-// of the archive's lineage. For kRecovery, each other lineage of the cluster must have ended before that one began, or
-// have branched off it while it ran. Failing that, the backups of the cluster, or else all, must have one lineage,
+// of the archive's lineage. For kRecovery, each other lineage of the cluster must have branched off it while it
+// ran. Failing that, the backups of the cluster, or else all, must have one lineage,
 // which must not have branched off the archive's. Otherwise it returns kInvalidArgument.
 Result<std::string> resolve_backup_name(ObjectStore& location, const std::vector<std::string>& names,
                                         const std::string& name, const ArchiveIdentity& archive,

@@ -48,7 +48,8 @@ TEST_F(BackupSelectionTest, BackupsOfARehearsalNeverStandForTheOriginals) {
                                make_backup_at(120, rehearsal_)};
     if (has_old_manifests) rewrite_manifests_as_release_0_5_0();
     EXPECT_EQ(*find_latest(make_identity(original_, 115)), names[0]);
-    EXPECT_EQ(*find_latest({{1}, rehearsal_}), names[2]);
+    EXPECT_THAT(find_latest({{1}, rehearsal_}), FailsWith(ErrorCode::kInvalidArgument, names[0]));
+    EXPECT_EQ(*find_latest({{1}, rehearsal_}, BackupUse::kMaintenance), names[2]);
     for (const ClusterId cluster : {ClusterId(), ClusterId{1}})
       EXPECT_THAT(find_latest({cluster}), FailsWith(ErrorCode::kInvalidArgument, "ambiguous"));
     EXPECT_THAT(try_deletion({.kept_count = 1})->names, ElementsAre(names[1]));
@@ -80,17 +81,24 @@ TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingAlthoughItHasOnlyTh
   EXPECT_EQ(*find_latest(archive, BackupUse::kMaintenance), rehearsal_name);
 }
 
+TEST_F(BackupSelectionTest, ArchiveOfARehearsalDecidesNothingAlthoughTheOriginalHasMadeNoBackupSince) {
+  const std::string original_name = make_backup_at(100, original_);
+  const std::string restored_name = make_restored_backup_at(130, rehearsal_, 110);
+  const ArchiveIdentity archive = read_archive_identity(archive_);
+  EXPECT_THAT(find_latest(archive), FailsWith(ErrorCode::kInvalidArgument, original_name));
+  ASSERT_TRUE(try_deletion({.names = {original_name}}));
+  EXPECT_EQ(*find_latest(archive), restored_name);
+}
+
 TEST_F(BackupSelectionTest, ArchiveOfAnAbandonedSiteDecidesNothingOnceItsSuccessorHasABackup) {
   const std::string original_name = make_backup_at(100, original_);
   const std::string successor_name = make_restored_backup_at(130, rehearsal_, 110);
-  EXPECT_EQ(*find_latest(read_archive_identity(archive_)), successor_name);
   EXPECT_THAT(find_latest(make_identity(original_, 109)), FailsWith(ErrorCode::kInvalidArgument, successor_name));
   EXPECT_EQ(*find_latest(make_identity(original_, 111)), original_name);
 }
 
 TEST_F(BackupSelectionTest, RestoredClusterMayShareItsLocationWithItsRehearsal) {
   const ClusterRecord restored{.id = {1}, .recoveries = {{8}}, .last_restore = {8}};
-  make_backup_at(100, original_);
   const std::string name = make_restored_backup_at(120, restored, 110);
   make_restored_backup_at(140, {.id = {1}, .recoveries = {{8}, {9}}, .last_restore = {9}}, 130);
   EXPECT_EQ(*find_latest(make_identity(restored, 135)), name);

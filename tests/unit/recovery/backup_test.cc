@@ -627,7 +627,7 @@ TEST_F(BackupRestoreTest, ReplacementRepairsAndDeletesObjectsOfTheSameClusterOnl
 
 TEST_F(BackupRestoreTest, RecoveryResumesAboveTheTimeOfEachReplacedArchive) {
   store_snapshot({0, {1000}}, 5000);
-  ASSERT_TRUE(try_restore(make_backup().backup));
+  ASSERT_TRUE(try_restore(make_backup().backup, {.resume_after = Timestamp()}));
   for (const Backup* backup : {&newer_, &older_}) {
     ASSERT_TRUE(try_restore(*backup, {.replaces_archive = true})->is_finished);
     const std::unique_ptr<ObjectStore> archive = *create_archive_store(destination_, runtime_, {});
@@ -636,6 +636,23 @@ TEST_F(BackupRestoreTest, RecoveryResumesAboveTheTimeOfEachReplacedArchive) {
     EXPECT_GT(restored.get_saved_time().time, make_time(5000));
     EXPECT_EQ(restored.find_record<UnknownTimeRecord>(kUnknownTimeKey).value().ranges.at(0).start, make_time(97));
   }
+}
+
+TEST_F(BackupRestoreTest, BackupOfAClusterThatWasAheadNeedsTheTimeThatItReached) {
+  const Timestamp future = runtime_.get_wall_time() + 1h;
+  Backup backup = newer_;
+  backup.manifest.metadata_time = backup.manifest.created_at + 45s;
+  EXPECT_THAT(try_restore(backup), FailsWith(ErrorCode::kInvalidArgument, "the machine that made it"));
+  backup.manifest.created_at = backup.manifest.metadata_time = future;
+  EXPECT_THAT(try_restore(backup), FailsWith(ErrorCode::kInvalidArgument, "this machine"));
+
+  ASSERT_TRUE(try_restore(backup, {.resume_after = future + 1h})->is_finished);
+  const std::unique_ptr<ObjectStore> archive = *create_archive_store(destination_, runtime_, {});
+  RecoveryInput input{.cluster = {.id = {1}, .pending_recovery = RecoveryId{9}}, .mirror = *load_mirror(*archive)};
+  MetadataImage restored(rebuild_metadata(std::move(input), archive.get())->values);
+  EXPECT_GT(restored.get_saved_time().time, future + 1h);
+  // The replaced archive has the time.
+  EXPECT_TRUE(try_restore(backup, {.replaces_archive = true}));
 }
 
 TEST_F(BackupTest, ReplacedTimeSkipsAnUnreadableObjectButNotAnOutage) {

@@ -407,7 +407,7 @@ TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
   const ArchiveOptions destination{.directory = directory.get_path() + "/archive"};
   for (const auto& [backup, expected] : {std::pair(newer, store_.get_objects()), std::pair(older, older_objects)}) {
     ASSERT_TRUE(
-        storylog::restore_backup(location_, backup, destination, runtime, {.replaces_archive = true})->is_finished);
+        storylog::restore_backup(location_, backup, destination, runtime, {.replaces_archive = true, .resume_after = Timestamp()})->is_finished);
     EXPECT_EQ(storylog::restore_backup(location_, backup, destination, runtime, {})->copied_object_count, 0);
     const auto archive = create_archive_store(destination, runtime, {});
     Objects objects;
@@ -427,7 +427,7 @@ TEST_F(PackArchiveTest, RestoreDeletesNoPackIfItsBackupIsDeletedMeanwhile) {
   LinuxRuntime runtime;
   const TemporaryDirectory directory;
   const ArchiveOptions destination{.directory = directory.get_path() + "/archive"};
-  ASSERT_TRUE(storylog::restore_backup(location_, backup, destination, runtime, {}));
+  ASSERT_TRUE(storylog::restore_backup(location_, backup, destination, runtime, {.resume_after = Timestamp()}));
   const auto count_packs = [&] {
     const std::filesystem::recursive_directory_iterator entries(destination.directory + "/packs");
     return std::ranges::count_if(entries, [](const auto& entry) { return entry.is_regular_file(); });
