@@ -7,6 +7,7 @@ the cutoff and the deletion, so `LayoutRefresh::handle_state` kept the cached ra
 that hour only through a coordinator, and fails with `UNAVAILABLE` after the read's `timeout`. A read from "now" is exempt, because an added range ends at the story's creation.
 
 **Cost.** A chronicle's read with the default start counts as overlapping, so in a restored cluster it needs a coordinator even after `accept-loss`. Reads of named stories do not.
+Nor do those of a chronicle that was created after the acceptance, whose stories add no range; `LaterChronicleTest` shows that. An older chronicle's layout would need a new field that states the acceptance, which was not built.
 
 **Rejected.** The keeper cannot compute the ranges without listing the chronicle. Merely ignoring the keepers' answers would end in a cut, and then use the same cached layout.
 

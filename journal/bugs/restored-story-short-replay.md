@@ -21,10 +21,16 @@ later end still starts at the creation, as its verdict says; see [unknown-time.m
 was `DATA_LOSS`, however late `T` was, because every later story inherits the unknown ranges. The default start now moves only if
 `end` is also no later than the range's end. The same test checks it.
 
-## Why the default replay stays complete
+## The default replay
 
-After the path is created again, `replay()` returns the new story, and its verdict's `start` is the new creation. No answer about
-a range has changed: every read that overlaps the unknown range is `DATA_LOSS`. It is the rule for a story that was deleted and
-created again, and the runbook of 0.3.0 limits the error to "a new story's read from before its creation". The cluster cannot tell
-such a path from one that was never used, so the only alternative fails the default replay of every future story. A reader that
-must notice the loss gives a start, or resumes from its cursor.
+After the path was created again, `replay()` was complete with only the new events, and only its verdict's `start` showed that.
+
+**Fix.** In a story or chronicle that is created before the loss is accepted, the default start is that of the unknown range. Such a story already refuses claims for the same reason, and the stories
+of the backup fail their default replays in the same way.
+
+**Cost.** That also holds, for good, for a story that is really new. Its readers need `skip_lost` or a start. Old clients keep the old default.
+
+**What remains.** A story that is created after the acceptance starts at its creation. The cluster cannot tell such a path from one that was never used, so the only alternative fails the default replay of every future story.
+Every read that overlaps the unknown range is `DATA_LOSS`, so a reader that must notice the loss gives a start, or resumes from its cursor.
+
+**Test.** `test_story_that_is_newer_than_the_backup_has_an_unknown_past` required the short replay, and now requires the error.

@@ -17,9 +17,8 @@ Where a fix exists and was not built, the entry says so. [A wrong majority of cl
 
 ## A fix would break another promise, or was not built
 
-**A story that is newer than the backup is created again, and its default replay lacks the lost events.** The restored cluster cannot tell that path from one that was never used. Starting the default replay at the unknown range would make it
-`DATA_LOSS` for every new story. That could be limited to the stories that are created before `story accept-loss '*'`, but the first appends of the restarted jobs create exactly those, and their plain replays would fail for good.
-[No answer about a range changes](restored-story-short-replay.md#why-the-default-replay-stays-complete). Expected failure: `test_replay_reports_a_deletion_or_creation_after_the_backup[c/newer]`.
+**A story that is newer than the backup is created again after `story accept-loss`, and its default replay lacks the lost events.** The restored cluster cannot tell that path from one that was never used, so an error would hit
+every future story. [Before the acceptance](restored-story-short-replay.md#the-default-replay), the replay is now `DATA_LOSS`. Expected failure: `test_replay_reports_a_deletion_or_creation_after_the_backup[c/newer]`.
 
 **Deletions from a full archive read as `DATA_LOSS` without etcd.** A store that takes no write cannot record why an object is absent, and only a deletion ends that state, so the objects equal those of a real loss. One error stands for another, only for
 events that are obsolete, and until the mirror is written again. A marker whose deletion precedes the others could turn the answer into `UNAVAILABLE`, also for real losses. It needs a new format, and a restore would still have to choose. It was not built.

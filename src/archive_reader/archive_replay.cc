@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "client/read/plan/default_start.h"
 #include "client/read/plan/read_planner.h"
 #include "core/names.h"
 #include "core/serialization.h"
@@ -228,8 +229,8 @@ class ArchivePlanner {
                    : make_error(ErrorCode::kNotFound, "the archive has no story {:?}", path);
       }
       const StoryRecord& record = story->second.record;
-      start_ = std::min(start_, get_default_start(record.story, get_expired_through(story->second),
-                                                  list_unknown_ranges(record), end_));
+      start_ = std::min(start_, select_default_start(record.story, get_expired_through(story->second),
+                                                     list_unknown_ranges(record), end_));
     }
     if (options_.start) start_ = resolve_bound(*options_.start, now);
     if (start_ <= end_) return {};

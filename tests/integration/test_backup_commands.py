@@ -215,6 +215,7 @@ def test_replay_reports_a_deletion_or_creation_after_the_backup(start_cluster, t
     cluster.run_client_command("story", "delete", "c/deleted")
     cluster.run_client_command("append", "c/newer", "lost")
     location.restore_cluster(cluster, name)
+    cluster.run_client_command("story", "accept-loss", "*", "--timeout=60s")
     cluster.run_client_command("append", "c/newer", "restored")
     with storylog.connect(cluster.endpoint, timeout=60) as client, pytest.raises(error):
         client.story(path).replay(skip_lost=path == "c/deleted")

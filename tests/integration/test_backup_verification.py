@@ -171,7 +171,7 @@ def test_restore_expires_nothing_until_the_loss_is_accepted(start_cluster):
         events = {path: append_events(client, path) for path in ("c/accepted", "c/changed")}
         client.admin().create_story("new/s", retention=3)
         append_events(client, "new/s")
-        wait_until(lambda: not client.story("new/s").replay(wait=60).events)
+        wait_until(lambda: not client.story("new/s").replay(skip_lost=True, wait=60).events)
         for path, expected_events in events.items():
             assert replay_events(client, path, start=expected_events[0][0]) == expected_events
         assert len(client.chronicle("c").replay(skip_expired=True, skip_lost=True, wait=60).events) == 20

@@ -87,12 +87,17 @@ def test_story_that_is_newer_than_the_backup_has_an_unknown_past(start_cluster, 
                 replay_events(client, path, end=events[-1][0] + 1)
             with pytest.raises(storylog.DataLossError, match="accept-loss"):
                 client.story(path).claim("launch", "second", timeout=60)
-            assert replay_events(client, path) == new_events
+            with pytest.raises(storylog.DataLossError):
+                replay_events(client, path)
+            assert replay_events(client, path, start=new_events[0][0]) == new_events
+            assert len(client.story(path).replay(skip_lost=True, wait=60).events) == len(new_events)
             assert replay_events(client, path, start=0, end=events[0][0] - 3600 * 10**9) == []
-        assert replay_chronicle(client, "other") == new_events
-        wait_until_chronicle_archived(cluster, "other", new_events[-1][0] + 1)
-        for bound in ("--start=0", f"--end={events[-1][0] + 1}"):
-            refusal = replay_archive(cluster.directory / "archive", "other/new", bound, expected_status=1)
+        with pytest.raises(storylog.DataLossError):
+            replay_chronicle(client, "other")
+        assert replay_chronicle(client, "other", start=new_events[0][0]) == new_events
+        wait_until_chronicle_archived(cluster, "other", new_events[-1][0] + 1, f"--start={new_events[0][0]}")
+        for bounds in ([], ["--start=0"], [f"--end={events[-1][0] + 1}"]):
+            refusal = replay_archive(cluster.directory / "archive", "other/new", *bounds, expected_status=1)
             assert refusal.record["error"] == "DATA_LOSS"
 
         cluster.run_client_command("story", "accept-loss", "c/new")
@@ -101,6 +106,7 @@ def test_story_that_is_newer_than_the_backup_has_an_unknown_past(start_cluster, 
         for path in ("c/old", "other/new", "c/later"):
             assert client.story(path).claim("launch", "second", timeout=60).won
         assert replay_events(client, "c/later", end=new_events[-1][0]) == []
+        assert len(replay_events(client, "c/later")) == 1
 
 
 def test_idle_time_that_the_backup_proves_is_not_lost(start_cluster):

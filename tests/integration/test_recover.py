@@ -238,7 +238,7 @@ def test_recovery_ignores_the_mirror_of_a_directory_that_missed_a_restore(start_
     cluster.wipe_node("coordinator-0")
     cluster.start_nodes()
     with storylog.connect(cluster.endpoint, timeout=60) as client:
-        assert replay_events(client, "c/restored") == events
+        assert replay_since_creation(client, "c/restored") == events
 
 
 def test_mergers_stop_once_another_etcd_has_taken_over_their_archive(start_cluster, tmp_path):
@@ -251,6 +251,10 @@ def test_mergers_stop_once_another_etcd_has_taken_over_their_archive(start_clust
     ]
     wait_until(lambda: not any(node["pid"] for node in cluster.list_nodes("merger")))
     assert "has given it to another etcd" in cluster.read_log("merger-0")
+
+
+def replay_since_creation(client, path):
+    return replay_events(client, path, start=client.admin(timeout=60).describe_story(path).retained_from)
 
 
 def test_archive_alone_restores_the_archived_events_and_reports_the_rest_as_lost(start_cluster):
@@ -285,7 +289,7 @@ def test_archive_alone_restores_the_archived_events_and_reports_the_rest_as_lost
             client.story("c/s").claim("lost", "second", timeout=60)
         with pytest.raises(storylog.NotFoundError):
             client.story("c/deleted").append("payload")
-        assert append_events(client, "c/new") == replay_events(client, "c/new")
+        assert append_events(client, "c/new") == replay_since_creation(client, "c/new")
         wait_until_archived(client, "c/s", new_events)
 
         # The chronicle's registry has a lost range too.

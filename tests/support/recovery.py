@@ -38,8 +38,8 @@ def replay_archive(directory, *arguments, expected_status=None):
     )
 
 
-def wait_until_chronicle_archived(cluster, chronicle, end):
-    arguments = [chronicle, "--skip-expired", f"--end={end}"]
+def wait_until_chronicle_archived(cluster, chronicle, end, *options):
+    arguments = [chronicle, "--skip-expired", f"--end={end}", *options]
     wait_until(lambda: replay_archive(cluster.directory / "archive", *arguments).exit_status == 0)
 
 

@@ -307,10 +307,12 @@ class KeeperConfirmationTest : public ReadTest {
     }
     layout.cluster_unknown_ranges = unknown_ranges;
     if (!path.ends_with('/')) layout.unknown_ranges = unknown_ranges;
+    layout.story.may_repeat_claims = is_created_before_acceptance;
     return layout;
   }
 
   ClusterId cluster_id{1};
+  bool is_created_before_acceptance = false;
   std::vector<TimeRange> unknown_ranges;
 };
 
@@ -329,6 +331,26 @@ TEST_F(KeeperConfirmationTest, ChronicleNeedsACoordinatorOnlyWithinAnHourAfterAn
   EXPECT_EQ(replay_at(recovery_time + 1h - 1ns)->get_error_code(), ErrorCode::kUnavailable);
   expect_complete(*replay_at(recovery_time + 1h));
   expect_complete(*replay_at(recovery_time - 2ms));
+}
+
+struct LaterChronicleTest : KeeperConfirmationTest, testing::WithParamInterface<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsCreatedBeforeAcceptance, LaterChronicleTest, testing::Bool());
+
+TEST_P(LaterChronicleTest, NeedsACoordinatorOnlyIfItWasCreatedBeforeTheLossWasAccepted) {
+  const Timestamp recovery_time = model.find_layout("c/")->story.created_at - 1ms;
+  unknown_ranges = {{recovery_time - 1ms, recovery_time}};
+  is_created_before_acceptance = GetParam();
+  cluster.coordinator.server->register_handler<GetStoryRequest>(
+      [this](const GetStoryRequest& request, const Responder<GetStoryReply>& responder) {
+        if (request.story != model.find_layout("c/s")->story.id)
+          return responder.send_error({ErrorCode::kUnavailable, "the coordinator is busy"});
+        responder.send_reply({.layout = make_layout("c/s")});
+      });
+  simulator.run_for(2h);
+  const auto read = run_replay({}, {"c"});
+  if (!is_created_before_acceptance) return expect_complete(*read);
+  EXPECT_EQ(read->get_error_code(), ErrorCode::kUnavailable);
 }
 
 TEST_F(KeeperConfirmationTest, DoesNotConfirmALayoutFromBeforeARestore) {

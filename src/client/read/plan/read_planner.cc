@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "client/read/plan/default_start.h"
 #include "client/read/plan/layout_refresh.h"
 #include "core/names.h"
 #include "core/time_validation.h"
@@ -57,6 +58,8 @@ bool may_lack_unknown_range(const StoryLayout& layout, const ReadSpecification& 
   const Timestamp start = resolve_bound(specification.start.value_or(cursor_time), now);
   const Timestamp end = is_relative(specification.end) ? Timestamp::max() : std::get<Timestamp>(specification.end);
   return std::ranges::any_of(layout.cluster_unknown_ranges, [&](const TimeRange& range) {
+    // The stories of a chronicle that was created after the loss was accepted add no range.
+    if (range.end < layout.story.created_at && !layout.story.may_repeat_claims) return false;
     return range.end < end && start < range.end + kMaxAcceptanceWindow;
   });
 }
@@ -357,8 +360,8 @@ Timestamp ReadPlanner::get_oldest_retained_time(Timestamp end) const {
   Timestamp oldest_retained = Timestamp::max();
   for (const auto* layouts : {&plan_.stories, &plan_.registries}) {
     for (const StoryLayout& layout : *layouts) {
-      oldest_retained = std::min(oldest_retained,
-                                 get_default_start(layout.story, layout.expired_through, layout.unknown_ranges, end));
+      oldest_retained = std::min(
+          oldest_retained, select_default_start(layout.story, layout.expired_through, layout.unknown_ranges, end));
     }
   }
   return oldest_retained;
