@@ -25,9 +25,19 @@ That ends once it has a record with the loss, from etcd or a coordinator, or has
 
 **Tests.** `CachedLossTest.MergerThatMissedAnAcceptedLossServesNoObjectThatWasCopiedBack`, `MergerThatMissedAnAcceptedLossReportsNoGivenUpId` and `MergerNeedsNoMetadataStoreAMinuteAfterACommandThatGaveUpNothing`.
 
+## A merger that restarts
+
+The pending state is in memory. A merger that restarted, and then lost etcd, took the old record from a coordinator that had been cut off between the two rounds.
+
+**Fix.** A coordinator supplies a record only if its mirror has the merger's current registration, and the catalog's update fails if a merger has registered since the first round. So a merger either knows of the pending loss, or accepts only mirrors that have its outcome.
+
+**Cost.** Two new fields of `ReadMirroredCatalogRequest`, which 0.5.0 ignores. A merger that starts just as etcd fails may get no record from a mirror. The update has a condition for each of up to 123 mergers.
+
+**Test.** `CachedLossTest.RestartedMergerTakesNoRecordFromACoordinatorThatMissedTheLoss`.
+
 ## What remains
 
 - A removed merger that still runs, and has been cut off since before the command, receives the same messages as in an outage of etcd and the coordinators, in which it must answer. Waiting for it instead would let one destroyed machine
   block the command forever, and `node remove --lost` is the operator's statement that it is gone. No fix is possible. `KnownIssueRemovedMergerServesNoObjectThatWasCopiedBack` is an expected failure.
 - A cut-off keeper can serve given-up events that it has not trimmed. A round to all keepers would fix that, and make the command depend on each of them. It was not built.
-- The pending state is in memory. A merger that restarts during its cut can take the old record from a coordinator that was cut off between the rounds too. And a command that is paused for a minute between its first round and its update outlasts that state.
+- A command that is paused for a minute between its first round and its update outlasts the pending state.

@@ -48,8 +48,12 @@ struct ReadMirroredCatalogRequest {
 
   uint64_t metadata_generation = 0;
   StoryId story;
+  // The mirror must have this registration of the sender, which has forgotten the losses that were pending before it.
+  // Release 0.5.0 sends none.
+  std::string node_name;
+  IncarnationId incarnation;
 
-  STORYLOG_FIELDS((1, metadata_generation), (2, story))
+  STORYLOG_FIELDS((1, metadata_generation), (2, story), (3, node_name), (4, incarnation))
 };
 
 // A coordinator replies once every change through `revision` would survive the loss of etcd; see MirroredStore.

@@ -300,11 +300,12 @@ void LostSegmentService::confirm_loss(const SearchPointer& search) {
   const RefreshCatalogRecordRequest refresh{.story = request.story, .precedes_loss = true};
   notify_registered_nodes(tiers_, losses_, refresh, [this, search](Result<std::vector<RegisteredNode>> mergers) {
     if (!mergers) return search->responder.send_error(mergers.error());
-    if (std::ranges::all_of(search->lost_extents, &Extent::is_archived)) return check_archive_mirror(search);
-    // A disk that counted as removed may return. A merger that has just got a new disk is the likeliest to.
+    // A merger that restarts forgets the pending loss, and a disk that counted as removed may return. A merger that has
+    // just got a new disk is the likeliest to.
+    const bool has_merged_extent = !std::ranges::all_of(search->lost_extents, &Extent::is_archived);
     std::ranges::sort(*mergers, std::greater(), &RegisteredNode::revision);
     for (const auto& [merger, revision] : *mergers) {
-      if (!search->initial_mergers.contains(merger.incarnation)) {
+      if (has_merged_extent && !search->initial_mergers.contains(merger.incarnation)) {
         return search->responder.send_error(
             make_error(ErrorCode::kUnavailable, "{} has started during the search for lost segments", merger.name));
       }

@@ -2,9 +2,21 @@
 
 #include "metadata/keys.h"
 #include "schema/mirror_messages.h"
+#include "schema/topology.h"
 #include "storage/object_store/directory_object_store.h"
 
 namespace storylog {
+namespace {
+
+bool has_registration(const MetadataMirror& mirror, const std::string& node_name, IncarnationId incarnation) {
+  const std::string key = make_node_key(node_name);
+  const Result<MirrorObject> listing = mirror.list_written_keys(key);
+  if (!listing || !listing->values.contains(key)) return false;
+  const Result<NodeRecord> node = deserialize_versioned<NodeRecord>(listing->values.at(key));
+  return node && node->incarnation == incarnation;
+}
+
+}  // namespace
 
 std::unique_ptr<ObjectStore> open_local_mirror(Runtime& runtime, const std::string& data_directory) {
   return create_directory_object_store(runtime.get_file_system(), data_directory, runtime.generate_random());
@@ -34,6 +46,10 @@ LocalMirror::LocalMirror(Runtime& runtime, RpcServer& server, MetadataStore& sto
           return responder.send_error(make_error(ErrorCode::kUnavailable,
                                                  "metadata_generation={} differs from the mirror's, which is {}",
                                                  request.metadata_generation, listing->position.generation));
+        }
+        if (request.incarnation && !has_registration(*mirror_, request.node_name, request.incarnation)) {
+          return responder.send_error(
+              make_error(ErrorCode::kUnavailable, "the mirror predates the start of node={:?}", request.node_name));
         }
         responder.send_reply({listing->position.revision, std::move(listing->values)});
       });

@@ -8,6 +8,7 @@
 #include "merger/files/file_summary.h"
 #include "merger/files/pack_key.h"
 #include "merger/summary/statistics.h"
+#include "metadata/keys.h"
 #include "schema/id_messages.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/protocol/tier_messages.h"
@@ -587,6 +588,26 @@ TEST_F(CachedLossTest, NoCoordinatorSuppliesARecordFromBeforeAnAcceptedLoss) {
   simulator_.run_for(10s);
   EXPECT_FALSE(read_page(request_));
   EXPECT_FALSE(read_page(confirmation_));
+}
+
+TEST_F(CachedLossTest, RestartedMergerTakesNoRecordFromACoordinatorThatMissedTheLoss) {
+  const std::string coordinator = "coordinator-1";
+  const auto object = *objects_.find(make_archive_key(lost_));
+  delete_pack();
+  EXPECT_FALSE(accept_loss([&] { cut_links(coordinator, SimulatedMetadata::kMachineName); }));
+  objects_.insert(object);
+  const auto read_registration = [&] { return simulator_.get_metadata().get_key(make_node_key(merger_.name))->value; };
+  const std::string registration = read_registration();
+  cluster_->get_host(merger_.name).process->kill();
+  ASSERT_TRUE(simulator_.run_until([&] { return read_registration() != registration; }));
+  simulator_.run_for(10ms);
+  cut_off_from_servers(merger_.name);
+  simulator_.get_network().heal_link(merger_.name, coordinator);
+  simulator_.get_network().heal_link(coordinator, merger_.name);
+  for (int attempt = 0; attempt < 5; ++attempt) {
+    simulator_.run_for(5s);
+    EXPECT_FALSE(read_page(request_));
+  }
 }
 
 TEST_F(CachedLossTest, ARemovedMergerNeedNotTakeNotice) {
