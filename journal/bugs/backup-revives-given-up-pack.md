@@ -30,4 +30,15 @@ key, so the mirror has it within about 100 ms.
 **Tests.** `LossWithStalledMirror.GivesUpNoArchiveObject` and `RetryIsArchivedOnlyOnceTheMirrorHasTheLoss`. They replace `PackArchiveTest.KnownIssueRestoreOmitsAGivenUpPackThatTheMirrorStillNames`, whose hand-built archive
 was that of a story without any loss, and which a cluster no longer produces.
 
-**Remains,** by reading and without a test: a mirror that stops in the milliseconds between the command's check and its update, in a cluster whose mergers upload shared objects at the time, or a mirror that later loses the change.
+## The same with a mirror that has lost the change
+
+**Found by** reading. If the newest objects of `metadata/` were lost with the cluster, the mirror again named the given-up pack.
+
+**Fix.** The first option above, with the ranges in place of the count: each pack's table has the `abandoned_ranges` of the record from which it was planned. A recovery, and `archive replay`, read the tables of the packs that are newer
+than the mirror anyway. They give up those ranges in the mirror's record, also inside manifests, and compare no ids.
+
+**Cost.** About 20 bytes in each pack for each of its story's last 256 given-up ranges, in a field that 0.5.0 ignores.
+
+**Tests.** `GivenUpPackTest`, which replaces the expected failure, and `LossWithStalledMirror.RetryIsArchivedOnlyOnceTheMirrorHasTheLoss` for the table that a merger writes.
+
+**What remains,** by reading and without a test: the mirror lacks the change, and no readable table of a newer pack has it. That is so if only shared objects have the retry, as while a single merger is available, or if 0.5.0 has built the pack.

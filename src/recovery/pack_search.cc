@@ -30,16 +30,19 @@ Result<ArchivedTable> read_partial_table(ObjectStore& store, const Extent& pack,
   return ArchivedTable{{.file = pack.file, .entries = std::move(summary->entries)}, read_error};
 }
 
-// Returns nothing if no readable shared manifest overlaps one of `packs`.
-Result<std::optional<CatalogRecord>> expand_packed_manifests(ObjectStore& store, StoryId story, CatalogRecord record,
-                                                             const std::vector<ListedPack>& packs) {
+bool overlaps_any(const Extent& extent, const std::vector<TimeRange>& ranges) {
+  return std::ranges::any_of(
+      ranges, [&](const TimeRange& range) { return range.start < extent.end && extent.start < range.end; });
+}
+
+// Replaces the readable manifests that satisfy `is_selected` by their extents, at any level. Returns whether there was
+// one.
+Result<bool> expand_manifests(ObjectStore& store, StoryId story, CatalogRecord& record,
+                              const std::function<bool(const Extent&)>& is_selected) {
   bool has_expanded = false;
   for (size_t index = 0; index < record.extents.size();) {
     const Extent extent = record.extents[index];
-    const auto overlaps_extent = [&](const ListedPack& pack) {
-      return pack.name.start < extent.end && extent.start < pack.name.end;
-    };
-    if (extent.level > 0 && !extent.is_pack() && std::ranges::any_of(packs, overlaps_extent)) {
+    if (extent.level > 0 && is_selected(extent)) {
       Result<Manifest> manifest = read_archived_manifest(store, story, extent);
       if (!manifest && manifest.error().code != ErrorCode::kDataLoss) return manifest.error();
       if (manifest && expand_manifest(record, {extent, std::move(manifest->extents)})) {
@@ -49,7 +52,41 @@ Result<std::optional<CatalogRecord>> expand_packed_manifests(ObjectStore& store,
     }
     ++index;
   }
-  return has_expanded ? std::optional(std::move(record)) : std::nullopt;
+  return has_expanded;
+}
+
+// A pack that is newer than the mirror may have the ids of events that were given up since. Gives those up in `record`
+// too, and removes their tables, because their objects may have been copied back. Returns whether `record` has changed.
+Result<bool> apply_abandoned_ranges(ObjectStore& store, StoryId story, CatalogRecord& record,
+                                    std::vector<ArchivedTable>& tables) {
+  std::vector<TimeRange> ranges;
+  for (const ArchivedTable& table : tables) {
+    for (const TimeRange& range : table.abandoned_ranges) {
+      const auto contains_range = [&](const TimeRange& known) {
+        return known.start <= std::max(range.start, record.expired_through) && range.end <= known.end;
+      };
+      const bool is_new =
+          std::ranges::none_of(record.abandoned_ranges, contains_range) && std::ranges::none_of(ranges, contains_range);
+      if (is_new && range.end > record.expired_through) ranges.push_back(range);
+    }
+  }
+  // A lost segment may cover such a range along with events that have survived.
+  const auto is_abandoned = [&](const Extent& extent) {
+    const auto contains_extent = [&](const TimeRange& range) {
+      return range.start <= extent.start && extent.end <= range.end;
+    };
+    if (extent.is_lost && extent.level == 0) return extent.file && std::ranges::any_of(ranges, contains_extent);
+    return overlaps_any(extent, ranges);
+  };
+  std::erase_if(tables, [&](const ArchivedTable& table) {
+    return std::ranges::any_of(table.entries, is_abandoned, &SegmentFileEntry::extent);
+  });
+  Result<bool> has_changed = expand_manifests(store, story, record, is_abandoned);
+  if (!has_changed) return has_changed;
+  for (const Extent& extent : std::vector(record.extents)) {
+    if (extent.level == 0 && is_abandoned(extent)) *has_changed |= replace_with_lost_extents(record, {&extent, 1}, {});
+  }
+  return has_changed;
 }
 
 // Returns the end of the last missing pack among `extents`, at any level, that ends within (range.start, range.end], or
@@ -128,10 +165,14 @@ Result<PackListing> list_recent_packs(ObjectStore& store, StoryId story, const C
 Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const CatalogRecord& record) {
   const Result<PackListing> listing = list_recent_packs(store, story, record);
   if (!listing) return listing.error();
-  Result<std::optional<CatalogRecord>> expanded_record =
-      expand_packed_manifests(store, story, record, listing->unexplained_packs);
-  if (!expanded_record) return expanded_record.error();
-  StoryPacks packs{.expanded_record = std::move(*expanded_record)};
+  std::vector<TimeRange> pack_ranges;
+  for (const ListedPack& pack : listing->unexplained_packs) pack_ranges.push_back({pack.name.start, pack.name.end});
+  CatalogRecord edited = record;
+  const Result<bool> has_expanded = expand_manifests(store, story, edited, [&](const Extent& extent) {
+    return !extent.is_pack() && overlaps_any(extent, pack_ranges);
+  });
+  if (!has_expanded) return has_expanded.error();
+  StoryPacks packs;
   for (const ListedPack& pack : listing->published_packs) {
     if (pack.find_object() != nullptr) packs.tables.push_back({{.file = pack.name.file}});
   }
@@ -148,6 +189,9 @@ Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const Cat
       packs.unreadable_packs.push_back({pack.name, table.error().message});
     }
   }
+  const Result<bool> has_abandoned = apply_abandoned_ranges(store, story, edited, packs.tables);
+  if (!has_abandoned) return has_abandoned.error();
+  if (*has_expanded || *has_abandoned) packs.expanded_record = std::move(edited);
   return packs;
 }
 

@@ -25,7 +25,8 @@ struct PackListing {
 // Lists the packs from the first extent of `record` that is not permanent.
 Result<PackListing> list_recent_packs(ObjectStore& store, StoryId story, const CatalogRecord& record);
 
-// Also reads the tables of the unexplained packs, and the shared manifests that they overlap.
+// Also reads the tables of the unexplained packs, and the shared manifests that they overlap. The ranges that those
+// tables name as abandoned are lost in the resulting record.
 Result<StoryPacks> find_story_packs(ObjectStore& store, StoryId story, const CatalogRecord& record);
 
 // A backup's packs are listed after its mirror, so it may lack expired ones that the mirror still names. Moves the

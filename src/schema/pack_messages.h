@@ -59,8 +59,9 @@ struct BuildPackRequest {
 
   StoryDescriptor story;
   PackPlan plan;
+  std::vector<TimeRange> abandoned_ranges;  // Of the story's CatalogRecord.
 
-  STORYLOG_FIELDS((1, story), (2, plan))
+  STORYLOG_FIELDS((1, story), (2, plan), (3, abandoned_ranges))
 };
 
 }  // namespace storylog

@@ -59,7 +59,9 @@ def wait_until_mirror_covers(cluster, client, timestamp):
     save_count = get_save_count()
     wait_until(lambda: get_save_count() >= save_count + 2)  # The first save may have been in flight.
     client.admin().create_story("c/marker")
-    wait_until(lambda: "verdict" in replay_archive(cluster.directory / "archive", "c/marker", "--skip-lost").records[-1])
+    wait_until(
+        lambda: "verdict" in replay_archive(cluster.directory / "archive", "c/marker", "--skip-lost").records[-1]
+    )
 
 
 def read_through_payload(stream, payload):

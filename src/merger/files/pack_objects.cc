@@ -26,9 +26,10 @@ EncodedUpload finish_pack(SegmentFileDraft draft, uint8_t generation, SegmentFil
 }  // namespace
 
 EncodedUpload encode_pack(const StoryDescriptor& story, std::span<const Extent> sources,
-                          std::vector<EncodedSegment> segments, uint8_t generation, SegmentFileId file) {
+                          std::vector<EncodedSegment> segments, uint8_t generation, SegmentFileId file,
+                          std::vector<TimeRange> abandoned_ranges) {
   STORYLOG_CHECK(!sources.empty() && sources.size() == segments.size() && generation > 0);
-  SegmentFileDraft draft{.table = {.stories = {story}}};
+  SegmentFileDraft draft{.table = {.stories = {story}, .abandoned_ranges = std::move(abandoned_ranges)}};
   {
     const EncodedSegment joined =
         segments.size() == 1 ? std::move(segments.front()) : concatenate_segments(std::exchange(segments, {}));

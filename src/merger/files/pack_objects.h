@@ -23,7 +23,8 @@ struct EncodedUpload {
 // Joins the contiguous, verified `segments`, whose extents are `sources`. The pack inherits the sources' loss and their
 // highest id floor. Requires that all or none of them are lost.
 EncodedUpload encode_pack(const StoryDescriptor& story, std::span<const Extent> sources,
-                          std::vector<EncodedSegment> segments, uint8_t generation, SegmentFileId file);
+                          std::vector<EncodedSegment> segments, uint8_t generation, SegmentFileId file,
+                          std::vector<TimeRange> abandoned_ranges = {});
 EncodedUpload encode_manifest_pack(const Manifest& manifest, SegmentFileId file);
 // Requires a finished `draft` with at least one entry and with its location.
 EncodedUpload encode_upload(SegmentFileDraft draft);

@@ -118,7 +118,8 @@ void PackBuilder::build_pack(Build& build) {
     auto encode = [request = build.request, segments = std::move(build.segments),
                    kept = build.kept_segments](SegmentFileId file) mutable {
       if (kept) segments = *kept;
-      return encode_pack(request.story, request.plan.sources, std::move(segments), request.plan.generation, file);
+      return encode_pack(request.story, request.plan.sources, std::move(segments), request.plan.generation, file,
+                         request.abandoned_ranges);
     };
     tiers_.uploads.upload_file(std::move(encode), std::bind_front(&PackBuilder::finish_build, this, std::ref(build)));
   });

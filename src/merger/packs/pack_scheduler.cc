@@ -270,7 +270,8 @@ void PackScheduler::start_builds(const StoryDescriptor& descriptor, const Catalo
     if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.pack_delegated");
     const Duration timeout = get_build_timeout(plan);
     builds_.emplace(pack, Build{id, builder.disk, lane, timeout, tiers_.get_monotonic_time()});
-    tiers_.get_rpc_client().call(builder.address, BuildPackRequest{descriptor, plan}, timeout + kMaxBuildQueueDuration,
+    tiers_.get_rpc_client().call(builder.address, BuildPackRequest{descriptor, plan, record.abandoned_ranges},
+                                 timeout + kMaxBuildQueueDuration,
                                  [this, pack](const Result<BuildPackReply>& reply) { finish_build(pack, reply); });
     story.packs.start_pack(pack, std::move(plan), record);
   }

@@ -32,7 +32,8 @@ class RecordRefresh : public std::enable_shared_from_this<RecordRefresh> {
 
   void read_mirror() {
     if (std::exchange(has_asked_mirror_, true)) return;
-    const ReadMirroredCatalogRequest request{tiers_.metadata_generation, story_, tiers_.self.name, tiers_.self.incarnation};
+    const ReadMirroredCatalogRequest request{tiers_.metadata_generation, story_, tiers_.self.name,
+                                             tiers_.self.incarnation};
     tiers_.session.call_coordinator(request, kMirrorTimeout,
                                     std::bind_front(&RecordRefresh::handle_mirror_reply, shared_from_this()));
   }

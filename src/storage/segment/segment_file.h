@@ -44,11 +44,12 @@ struct SegmentFileTable {
   uint64_t content_size_bytes = 0;  // Of everything before the table.
   uint64_t content_checksum = 0;
   std::vector<SegmentFileEntry> entries;
-  std::vector<StoryDescriptor> stories;  // Of the segments, unless those come from a file of version 0.1.0.
-  std::vector<IdExpiry> id_expiries;     // Only for segments of version 0.4.0, whose extents lack the id floor.
+  std::vector<StoryDescriptor> stories;     // Of the segments, unless those come from a file of version 0.1.0.
+  std::vector<IdExpiry> id_expiries;        // Only for segments of version 0.4.0, whose extents lack the id floor.
+  std::vector<TimeRange> abandoned_ranges;  // Of a pack: those of the CatalogRecord from which it was planned.
 
   STORYLOG_FIELDS((1, file), (2, holders), (3, merged_at), (4, compaction_count), (5, content_size_bytes),
-                  (6, content_checksum), (7, entries), (8, stories), (9, id_expiries))
+                  (6, content_checksum), (7, entries), (8, stories), (9, id_expiries), (10, abandoned_ranges))
 };
 
 // The content of a file whose id and holders are not chosen yet.

@@ -1,5 +1,4 @@
 // The offline commands on an archive of packs.
-#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -35,7 +34,8 @@ class PackArchiveTest : public BackupTest {
         .start = make_time(start_seconds), .end = make_time(end_seconds), .ids_expired_through = id_floor};
     std::vector<EncodedSegment> segments;
     segments.push_back(encode_segment(story.id, source.start, source.end, events, build_id_section(events)));
-    const EncodedUpload pack = encode_pack(story, {&source, 1}, std::move(segments), generation, {++file_count_});
+    const EncodedUpload pack =
+        encode_pack(story, {&source, 1}, std::move(segments), generation, {++file_count_}, abandoned_ranges_);
     EXPECT_TRUE(write_upload(store_, pack));
     return pack.get_first_extent();
   }
@@ -136,8 +136,9 @@ class PackArchiveTest : public BackupTest {
   }
 
   static constexpr int kFanOut = 4;
-  std::vector<Extent> extents_;  // Of the story's record.
-  std::vector<Extent> packs_;    // Its permanent segments.
+  std::vector<TimeRange> abandoned_ranges_;  // Of the next packs.
+  std::vector<Extent> extents_;              // Of the story's record.
+  std::vector<Extent> packs_;                // Its permanent segments.
   int end_seconds_ = 0;
   size_t stored_pack_listing_count_ = 0;
 };
@@ -406,8 +407,9 @@ TEST_F(PackArchiveTest, RestoreMakesTheArchiveEqualToTheBackup) {
   const TemporaryDirectory directory;
   const ArchiveOptions destination{.directory = directory.get_path() + "/archive"};
   for (const auto& [backup, expected] : {std::pair(newer, store_.get_objects()), std::pair(older, older_objects)}) {
-    ASSERT_TRUE(
-        storylog::restore_backup(location_, backup, destination, runtime, {.replaces_archive = true, .resume_after = Timestamp()})->is_finished);
+    ASSERT_TRUE(storylog::restore_backup(location_, backup, destination, runtime,
+                                         {.replaces_archive = true, .resume_after = Timestamp()})
+                    ->is_finished);
     EXPECT_EQ(storylog::restore_backup(location_, backup, destination, runtime, {})->copied_object_count, 0);
     const auto archive = create_archive_store(destination, runtime, {});
     Objects objects;
@@ -470,14 +472,28 @@ TEST_F(PackArchiveTest, BackupThatOverlapsAnAcceptedLossLacksTheGivenUpPack) {
   EXPECT_FALSE(make_backup().backup.objects.contains(make_archive_key(packs_[0])));
 }
 
-// See journal/bugs/backup-revives-given-up-pack.md. Both packs have an event with the same id.
-TEST_F(PackArchiveTest, KnownIssueRestoreOmitsAGivenUpPackThatTheMirrorStillNames) {
-  extents_ = {store_pack(story_, 0, 1)};
-  publish_mirror();
-  store_pack(story_, 1, 2);
+// All events have the same id. The parameter selects a pack within manifests, the mirror's last one, or a newer one.
+struct GivenUpPackTest : PackArchiveTest, testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(PackIndex, GivenUpPackTest, testing::Values(1, 4, 5));
+
+TEST_P(GivenUpPackTest, IsOmittedAlthoughTheMirrorLacksTheLoss) {
+  extend_history(kFanOut + 1);
+  packs_.push_back(store_pack(story_, end_seconds_, end_seconds_ + 10));
+  const Extent given_up = packs_.at(GetParam());
+  abandoned_ranges_ = {{given_up.start, given_up.end}};
+  store_pack(story_, end_seconds_ + 10, end_seconds_ + 20);
+  end_seconds_ += 20;
+
+  std::vector<int> expected = list_expected_seconds();
+  // A replay is incomplete from a gap that the mirror does not explain.
+  const TimeRange omitted{given_up.start, given_up == packs_.back() ? Timestamp::max() : given_up.end};
+  std::erase_if(expected, [&](int second) { return omitted.contains(make_time(second)); });
+  EXPECT_EQ(*replay_story(store_, {.skip_lost = true}), expected);
   const std::vector<Extent> restored = restore_backup().get_catalog_version(story_.id).record->extents;
-  ASSERT_EQ(restored.size(), 2);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(restored[0].is_lost), "is_lost");
+  EXPECT_THAT(restored, testing::Contains(make_lost_extent(given_up.start, given_up.end)));
+  EXPECT_EQ(std::ranges::count(restored, true, &Extent::is_lost), 1);
+  EXPECT_EQ(restored.back().end, make_time(end_seconds_));
 }
 
 TEST_F(PackArchiveTest, RestoreExpiresTheExpiredPacksThatTheBackupLacks) {

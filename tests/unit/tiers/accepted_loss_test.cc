@@ -3,6 +3,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/catalog_storage.h"
 #include "merger/files/pack_key.h"
+#include "merger/files/pack_objects.h"
 #include "metadata/keys.h"
 #include "recovery/archived_stories.h"
 #include "runtime/periodic_timer.h"
@@ -160,6 +161,8 @@ TEST_F(LossWithStalledMirror, RetryIsArchivedOnlyOnceTheMirrorHasTheLoss) {
   set_hung_pool("");
   EXPECT_TRUE(simulator_.run_until([&] { return get_archived_through(get_catalog_record()) > retry->timestamp; }));
   EXPECT_EQ(count_archived_events_with_id(ids_.at(0)), 1);
+  const Result<SegmentFileTable> table = read_pack_table(store_, list_packs(store_, layout_.story.id)->back());
+  EXPECT_EQ(table->abandoned_ranges.size(), 1);
 }
 
 TEST_F(AcceptedLoss, FailsWhileNoMergerIsLive) {
