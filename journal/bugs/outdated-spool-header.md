@@ -9,16 +9,47 @@
 
 **Cost.** A listing writes each such header once.
 
+## A reboot before any listing
+
+**Cause.** The disk may hold an event and lack the later write that recorded its request, since the kernel writes them back in any order. A sender that finds no record therefore cannot tell "never sent" from
+"sent, stored and expired". Only a sync before each request separates them.
+
+**Fix.** In a story with a retention, a running writer keeps an ordinary limit, and syncs it before each request. It reads no further events until that request is answered, so an outage also leaves
+fewer events in doubt. A sender of 0.5.0 understands that limit.
+
+**Cost.** Measured with three alternating runs of one writer on a local cluster, with the spool on the shared disk of a machine whose load average was above 100:
+
+| | Without a retention | With one |
+|---|---|---|
+| Blocking append, median in ms | 0.70, 0.45, 0.82 | 1.5, 2.5, 3.8 |
+| 200 events/s, median time to the stamp in ms | 0.4, 11, 11 | 12, 14, 14 |
+| Events of 1 KB, thousand a second | 95, 76, 78 | 70, 50, 42 |
+
+While the disk writes a checkpoint, a sync can take seconds, and such a story's events wait for it.
+
+**Tests.** `KilledWriterTest.OnlyItsSentEventsHaveARetryHorizonAfterAReboot`, and `SpoolFaultTest` with a retention.
+
+## A copy was sent after its original
+
+**Cause.** A spool that was copied and whose original was sent too has the same bytes as one that was moved. Both were sent, so an event that had expired since was stored again. The fix above would have extended that to
+every copy of a running writer's spool.
+
+**Fix.** The `*.origin` file records the header's inode and birth time. A copy is sent as before while the story still has the ids of its time. After that, the sender keeps its files and reports `EXPIRED`, and `--force` sends it.
+
+**Cost.** A spool that is moved to another file system, or whose file system has no stable inode numbers, needs `--force` after an outage that outlasts the retention. The story's next writer then overtakes it.
+
+**Tests.** `KilledWriterTest.ACopyThatIsOlderThanTheRetentionNeedsForce` and `test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention`.
+
 ## What remains, and why
 
-**A reboot before any listing.** The disk may hold an event and lack the later write that recorded its request, since the kernel writes them back in any order. A sender that finds no record therefore cannot tell "never sent" from
-"sent, stored and expired". Only a sync before each request would separate them, which [costs](../retry-horizons.md) 0.6 to 1.1 ms on an idle disk and seconds on one that writes a checkpoint. Setting the
-ordinary limit sooner than after 3 s would shorten the window without closing it, and add a sync to each delay of that length. Neither was built. The events are kept in `*.refused.jsonl`, and would have expired had they been stored.
-Expected failure: `KnownIssueOutlastsARebootThatPrecedesAnyListing`.
+**Two kinds of writer keep the cached limit,** and so the refusal after a reboot and the two wrong answers below. One supplies timestamps, which a slow sync would delay beyond their window: a loss under plainer conditions than this one.
+The other had its layout before the story got a retention. Covering it would make every spooled writer of every story wait for its disk, although most stories never expire anything.
+The expected failure is `CachedLimitTest.KnownIssueOutlastsARebootThatPrecedesAnyListing`.
 
-**An older copy.** A spool that was copied and whose original was sent too has the same bytes as one that was moved. The second must be sent, so the first is as well, and an event that has expired since is stored again.
-That holds for every ordinary limit, and whoever sends two copies has made two calls with one id. The header's `ctime` would expose an overwrite in place, but NFS, a `chmod` or a link changes it too,
-which would trade this duplicate for refusals in plain use. Expected failure: `KnownIssueIsVoidInAHeaderThatWasOverwrittenInPlace`.
+**An original that is sent after its copy** has the same files, inodes included, as one that was never copied, and the cluster has dropped the ids. No sender can tell them apart.
 
-**A sender of 0.5.0** that gets no reply at all writes nothing, so it leaves the same files as no sender. A new format version would exclude it, but then an epilog of 0.5.0 would send no killed job's events.
+**A header that is overwritten in place** by an older copy keeps its inode. Its `ctime` would expose that, but NFS, a `chmod` or a link changes it too. A marker with the limit in its name would survive the overwrite, at the price of
+a rename for each request, which on NFS is a round trip under the lock that `append` takes. Neither was built. Expected failure: `KnownIssueIsVoidInAHeaderThatWasOverwrittenInPlace`.
+
+**A sender of 0.5.0** that finds a cached limit and gets no reply at all writes nothing, so it leaves the same files as no sender. A new format version would exclude it, but then an epilog of 0.5.0 would send no killed job's events.
 It has no test of its own: its files are those of `OnlyTheAttemptedEventsOfAKilledWriterMayHaveBeenSent`.

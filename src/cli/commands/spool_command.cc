@@ -63,7 +63,7 @@ void declare_spool_command(Command& root) {
   command.add_option("--directory", arguments.directory, "The spool (default: STORYLOG_SPOOL_DIRECTORY)");
   command.add_option("--timeout", arguments.options.timeout, "How long to retry without progress");
   command.add_flag("--force", arguments.options.force,
-                   "Also send events whose story was deleted or belongs to another cluster");
+                   "Also send events of a deleted story, of another cluster, or of a copy older than the retention");
   command.add_flag("--watch", arguments.is_watching, "Keep running, and send the events of each writer that ends");
   command.add_connection_options(arguments.connection);
 }

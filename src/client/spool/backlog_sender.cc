@@ -148,15 +148,26 @@ void BacklogSender::skip_log_of_other_story() {
                         log.get_story_path(), log.get_header_path()));
 }
 
+void BacklogSender::skip_outdated_copy() {
+  const SpoolLog& log = *logs_.front();
+  finish_log(make_error(ErrorCode::kExpired,
+                        "{} is a copy that is older than the retention of story {:?}, so the cluster cannot tell "
+                        "whether its original was sent; remove its files if so, and otherwise run 'storylog spool "
+                        "flush --force'",
+                        log.get_header_path(), log.get_story_path()));
+}
+
 void BacklogSender::send_log() {
   SpoolLog& log = *logs_.front();
   if (log.try_remove_files()) return finish_log(log.check_refusals());
   if (!is_forced_ && log.get_origin().excludes_sender(describe_origin(session_))) return skip_log_of_other_story();
-  Task on_story_change;
-  if (!is_forced_ && log.get_story_id())
-    on_story_change = [this] { step_timer_->start(0ms, [this] { skip_log_of_other_story(); }); };
+  const std::function on_skip = [this](LogSender::SkipReason reason) {
+    step_timer_->start(0ms, [this, reason] {
+      reason == LogSender::SkipReason::kOtherStory ? skip_log_of_other_story() : skip_outdated_copy();
+    });
+  };
   sender_ = std::make_unique<LogSender>(session_, sync_pool_, log, static_cast<SpoolObserver&>(*this),
-                                        std::move(on_story_change));
+                                        is_forced_ ? nullptr : on_skip);
   sender_->send_events();
 }
 

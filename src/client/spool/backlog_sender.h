@@ -14,7 +14,8 @@ namespace storylog::client {
 // another process is sending, because later events must not overtake it.
 class BacklogSender final : SpoolObserver {
  public:
-  // Unless `is_forced`, it skips a log whose story was deleted, or that may belong to another cluster.
+  // Unless `is_forced`, it skips a log whose story was deleted, that may belong to another cluster, or that is a copy
+  // whose original may have stored events that have expired since.
   BacklogSender(Session& session, WorkerPool& sync_pool, const std::vector<std::shared_ptr<SpoolLog>>& logs,
                 bool is_forced, SpoolObserver& observer);
   ~BacklogSender() override;
@@ -33,6 +34,7 @@ class BacklogSender final : SpoolObserver {
   void resolve_story();
   void check_story(const Result<StoryLayout>& layout);
   void skip_log_of_other_story();
+  void skip_outdated_copy();
   void send_log();
   void finish_log(const Result<void>& result);
 

@@ -40,12 +40,13 @@ SpoolOrigin describe_origin(const Session& session) {
 }
 
 LogSender::LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer,
-                     Task on_story_change)
+                     std::function<void(SkipReason)> on_skip)
     : session_(session),
       sync_pool_(sync_pool),
       log_(log),
       observer_(observer),
-      on_story_change_(std::move(on_story_change)),
+      on_skip_(std::move(on_skip)),
+      requires_story_(on_skip_ && log.get_story_id()),
       read_offset_(log.get_sent_offset()),
       retry_range_(log.get_attempted_range()),
       retry_timer_(session.get_runtime().create_timer()) {}
@@ -58,7 +59,7 @@ uint64_t LogSender::get_send_limit() const {
 }
 
 void LogSender::send_events() {
-  if (retry_timer_->is_pending() || stop_cause_ || has_story_changed_) return;
+  if (retry_timer_->is_pending() || stop_cause_ || is_skipped_) return;
   const uint64_t send_limit = get_send_limit();
   // A fixed end keeps a fast writer from occupying the loop with small reads.
   const uint64_t end_offset = std::min(
@@ -110,7 +111,7 @@ void LogSender::send_chunk(SpoolChunk chunk) {
                                      .waits_for_tick = true,
                                      .shares_deadline = true,
                                      .should_stop = needs_resend,
-                                     .accept_story = [this](StoryId story) { return accept_story(story); },
+                                     .accept_story = std::bind_front(&LogSender::accept_story, this),
                                      .waits_for_reopening = true,
                                      .accept_attempt = std::bind_front(&LogSender::accept_attempt, this),
                                      .claim = log_.get_claim(),
@@ -133,11 +134,12 @@ void LogSender::send_chunk(SpoolChunk chunk) {
     const auto on_result = [this, &slot = pending.results[index]](AppendResult result) {
       if (!result && !stop_cause_ && needs_resend(result.error().code))
         stop_cause_ = Error{result.error().code, result.error().message};
-      if (!result && on_story_change_ && result.error().code == ErrorCode::kNotFound) report_story_change();
+      if (!result && requires_story_ && result.error().code == ErrorCode::kNotFound) skip_log(SkipReason::kOtherStory);
       slot = std::move(result);
       schedule_report();
     };
     const SpooledEvent& event = pending.chunk.events[index];
+    has_supplied_timestamp_ |= event.view.timestamp != kUnstamped;
     writer_->append_valid_event(event.view, event.retry_horizon, kAttemptTimeout, on_result);
   }
 }
@@ -151,11 +153,14 @@ bool LogSender::accept_attempt(Timestamp lowest_stamp, uint64_t end_index) {
   }
   for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->id_horizon > lowest_stamp; ++chunk)
     chunk->id_horizon = lowest_stamp;
-  if (chunks_.empty() || log_.record_attempt({end_offset, chunks_.front().id_horizon}, read_offset_)) return true;
+  if (chunks_.empty()) return true;
+  // Only a retention makes the limit matter, and a slow sync would delay a supplied timestamp beyond its window.
+  const bool keeps_limit = has_retention_ && !has_supplied_timestamp_;
+  if (log_.record_attempt({end_offset, chunks_.front().id_horizon}, read_offset_, keeps_limit)) return true;
   if (std::exchange(is_syncing_, true)) return false;
   sync_pool_.submit_job(log_.create_header_sync(), scope_.bind([this] {
     is_syncing_ = false;
-    if (writer_) writer_->flush_events();
+    if (writer_) writer_->resume_requests();
   }));
   return false;
 }
@@ -173,17 +178,26 @@ uint64_t LogSender::find_attempted_offset() const {
   return offset;
 }
 
-bool LogSender::accept_story(StoryId story) {
-  if (on_story_change_ && story != log_.get_story_id()) {
-    report_story_change();
-    return false;
-  }
-  log_.save_story_id(story, describe_origin(session_));
+bool LogSender::accept_story(const StoryLayout& layout) {
+  if (requires_story_ && layout.story.id != log_.get_story_id()) skip_log(SkipReason::kOtherStory);
+  if (on_skip_ && is_outdated_copy(layout)) skip_log(SkipReason::kOutdatedCopy);
+  if (is_skipped_) return false;
+  has_retention_ = layout.retention.has_value();
+  log_.save_story_id(layout.story.id, describe_origin(session_));
   return true;
 }
 
-void LogSender::report_story_change() {
-  if (!std::exchange(has_story_changed_, true)) on_story_change_();
+bool LogSender::is_outdated_copy(const StoryLayout& layout) const {
+  const std::optional<Timestamp> horizon = log_.find_original_horizon();
+  if (!horizon) return false;
+  Timestamp expired_through = layout.expired_through;
+  if (layout.retention)
+    expired_through = std::max(expired_through, session_.estimate_cluster_time() - *layout.retention);
+  return expired_through > std::max(*horizon, layout.story.created_at);
+}
+
+void LogSender::skip_log(SkipReason reason) {
+  if (!std::exchange(is_skipped_, true)) on_skip_(reason);
 }
 
 void LogSender::schedule_report() {
@@ -193,7 +207,7 @@ void LogSender::schedule_report() {
 
 void LogSender::report_results() {
   is_report_scheduled_ = false;
-  if (has_story_changed_) return;
+  if (is_skipped_) return;
   const uint64_t previous_offset = log_.get_sent_offset();
   while (!chunks_.empty()) {
     PendingChunk& pending = chunks_.front();

@@ -34,9 +34,14 @@ SpoolOrigin describe_origin(const Session& session);
 // others wait for their results, so a long outage does not extend that horizon to events that were never sent.
 class LogSender {
  public:
-  // With `on_story_change`, it sends only to the story whose id the log has. If that story was deleted, or the path
-  // resolves to another, it stops and calls that task, which must not destroy it.
-  LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer, Task on_story_change = {});
+  enum class SkipReason {
+    kOtherStory,    // The story whose id the log has was deleted, or the path resolves to another.
+    kOutdatedCopy,  // The log is a copy, and the story may have dropped the ids that its original has stored.
+  };
+
+  // With `on_skip`, it stops for any SkipReason and calls that function, which must not destroy it.
+  LogSender(Session& session, WorkerPool& sync_pool, SpoolLog& log, SpoolObserver& observer,
+            std::function<void(SkipReason)> on_skip = {});
 
   // Starts to send the events that the log has gained.
   void send_events();
@@ -60,8 +65,9 @@ class LogSender {
   void send_chunk(SpoolChunk chunk);
   bool accept_attempt(Timestamp lowest_stamp, uint64_t end_index);
   uint64_t find_attempted_offset() const;
-  bool accept_story(StoryId story);
-  void report_story_change();
+  bool accept_story(const StoryLayout& layout);
+  bool is_outdated_copy(const StoryLayout& layout) const;
+  void skip_log(SkipReason reason);
   void schedule_report();
   void report_results();
   Result<void> report_chunk_results(PendingChunk& pending);
@@ -71,7 +77,8 @@ class LogSender {
   WorkerPool& sync_pool_;
   SpoolLog& log_;
   SpoolObserver& observer_;
-  const Task on_story_change_;
+  const std::function<void(SkipReason)> on_skip_;
+  const bool requires_story_;  // It sends only to the story whose id the log has.
   std::unique_ptr<StoryWriter> writer_;
   std::optional<Error> stop_cause_;  // The error at which `writer_` stopped.
   std::deque<PendingChunk> chunks_;
@@ -83,7 +90,9 @@ class LogSender {
   bool has_chosen_id_ = false;            // A caller-chosen id was read.
   bool is_writer_aligned_ = false;        // `writer_` routes caller-chosen ids like those of `id_generator_`.
   bool has_result_ = false;               // `writer_` has obtained a final result.
-  bool has_story_changed_ = false;
+  bool has_retention_ = false;
+  bool has_supplied_timestamp_ = false;  // An event with one was read.
+  bool is_skipped_ = false;
   bool is_report_scheduled_ = false;
   bool is_syncing_ = false;
   CallbackScope scope_;

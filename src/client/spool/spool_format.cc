@@ -163,15 +163,16 @@ bool SpoolOrigin::excludes_sender(const SpoolOrigin& sender) const {
   return cluster && sender.cluster && cluster != sender.cluster && !shares_address(sender.coordinators);
 }
 
-std::string encode_spool_origin(const SpoolOrigin& origin) {
-  std::string body(view_bytes(origin.cluster.value));
+std::string encode_spool_origin(const SpoolOrigin& origin, uint64_t file_id) {
+  std::string body = fmt::format("{}{}", view_bytes(origin.cluster.value), view_bytes(file_id));
   for (const std::string& address : origin.coordinators) body += address + '\n';
   return fmt::format("{}{}", view_bytes(compute_hash64(body)), body);
 }
 
-SpoolOrigin decode_spool_origin(std::string_view bytes) {
+std::pair<SpoolOrigin, uint64_t> decode_spool_origin(std::string_view bytes) {
   constexpr size_t kClusterOffset = sizeof(uint64_t);
-  constexpr size_t kAddressOffset = 2 * sizeof(uint64_t);
+  constexpr size_t kFileIdOffset = 2 * sizeof(uint64_t);
+  constexpr size_t kAddressOffset = 3 * sizeof(uint64_t);
   if (bytes.size() < kAddressOffset ||
       load_value<uint64_t>(bytes.data()) != compute_hash64(bytes.substr(kClusterOffset))) {
     return {};
@@ -179,7 +180,7 @@ SpoolOrigin decode_spool_origin(std::string_view bytes) {
   SpoolOrigin origin{ClusterId{load_value<uint64_t>(&bytes[kClusterOffset])}};
   for (size_t start = kAddressOffset, end = 0; (end = bytes.find('\n', start)) != bytes.npos; start = end + 1)
     origin.coordinators.emplace_back(bytes.substr(start, end - start));
-  return origin;
+  return {origin, load_value<uint64_t>(&bytes[kFileIdOffset])};
 }
 
 bool is_unwritten_header(std::string_view bytes) {

@@ -57,9 +57,10 @@ struct SpoolOrigin {
   bool operator==(const SpoolOrigin&) const = default;
 };
 
-std::string encode_spool_origin(const SpoolOrigin& origin);
-// Returns an unknown origin for damaged bytes.
-SpoolOrigin decode_spool_origin(std::string_view bytes);
+// `file_id` identifies the header file that the writer has created.
+std::string encode_spool_origin(const SpoolOrigin& origin, uint64_t file_id);
+// Returns an unknown origin and the file id 0 for damaged bytes.
+std::pair<SpoolOrigin, uint64_t> decode_spool_origin(std::string_view bytes);
 
 struct SpoolStory {
   std::string path;

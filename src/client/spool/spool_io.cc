@@ -73,16 +73,21 @@ Result<void> check_file_owner(int descriptor, const std::string& path) {
   return make_error(ErrorCode::kPermissionDenied, "only its owner, user {}, can send {}", status.st_uid, path);
 }
 
+uint64_t compute_file_id(int descriptor) {
+  struct statx status {};
+  if (::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) return 0;
+  // A copy that replaces a removed file often gets the same inode number, but has a later birth time.
+  const statx_timestamp birth_time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
+  return compute_hash64(fmt::format("{} {}.{}", status.stx_ino, birth_time.tv_sec, birth_time.tv_nsec));
+}
+
 std::optional<uint64_t> find_cache_id(int descriptor) {
   constexpr size_t kMaxValueBytes = 64;
   const Result<std::string> boot_id = read_file_start("/proc/sys/kernel/random/boot_id", kMaxValueBytes);
   struct statx status {};
-  if (!boot_id || ::statx(descriptor, "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status) != 0) return std::nullopt;
+  if (!boot_id || ::statx(descriptor, "", AT_EMPTY_PATH, 0, &status) != 0) return std::nullopt;
   const std::string device = fmt::format("{}:{}", status.stx_dev_major, status.stx_dev_minor);
-  // A copy that replaces a removed file often gets the same inode number, but has a later birth time.
-  const statx_timestamp birth_time = (status.stx_mask & STATX_BTIME) != 0 ? status.stx_btime : statx_timestamp{};
-  std::string identity =
-      fmt::format("{} {} {} {}.{} ", *boot_id, device, status.stx_ino, birth_time.tv_sec, birth_time.tv_nsec);
+  std::string identity = fmt::format("{} {} {} ", *boot_id, device, compute_file_id(descriptor));
   // The kernel gives a disk a new sequence number whenever it is attached. A partition has that of its parent.
   for (const char* name : {"diskseq", "../diskseq"}) {
     const std::string path = fmt::format("/sys/dev/block/{}/{}", device, name);

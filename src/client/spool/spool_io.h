@@ -26,6 +26,8 @@ Result<SpoolHeader> read_spool_header(int descriptor, const std::string& path);
 // process's token.
 Result<void> check_file_owner(int descriptor, const std::string& path);
 
+// Returns a hash that outlasts a reboot and a rename, and that a copy of the file does not share. Zero on failure.
+uint64_t compute_file_id(int descriptor);
 // Returns a hash of this host's boot, the attachment of the file's disk and its inode. While it stays the same, a read
 // of the file returns the last write, whether or not that was synced. Returns nothing without /proc.
 std::optional<uint64_t> find_cache_id(int descriptor);

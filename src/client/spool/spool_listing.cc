@@ -180,7 +180,8 @@ class SpoolLister {
     const Result<SpoolHeader> header = read_spool_header((*file)->get_descriptor(), path);
     if (!header && header.error().code != ErrorCode::kDataLoss) return listing_.errors.push_back(header.error());
     if (header && is_cached_limit(header->attempt_limit)) convert_cached_limit(**file, path);
-    logs_[name] = {{.name = name, .header = header ? *header : SpoolHeader()}, header.has_value()};
+    logs_[name] = {{.name = name, .header = header ? *header : SpoolHeader(), .sequence = parse_sequence(name)},
+                   header.has_value()};
   }
 
   Result<void> add_file(EndedLogFiles& files, const std::string& name) {

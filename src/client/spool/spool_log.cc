@@ -102,6 +102,7 @@ SpoolLog::SpoolLog(std::string directory, const EndedLogFiles& files)
       has_ended_(true),
       header_(files.header),
       refusal_file_(make_refusal_base_path(directory_, header_.story_path), header_.story_path),
+      sequence_(files.sequence),
       base_path_(directory_ + "/" + files.name),
       marker_offset_(files.marker_offset),
       sent_offset_(header_.sent_offset),
@@ -214,7 +215,10 @@ Result<SpoolLog::Acquisition> SpoolLog::try_acquire() {
   ++header_change_count_;  // An earlier sender may have left a change unsynced.
   refusal_file_.release_retained_segments();
   const Result<std::string> origin = read_file_start(base_path_ + std::string(kSpoolOriginSuffix), kMaxOriginBytes);
-  origin_ = decode_spool_origin(origin ? *origin : "");
+  std::tie(origin_, original_file_id_) = decode_spool_origin(origin ? *origin : "");
+  if (original_file_id_ != 0 && original_file_id_ != compute_file_id(header_file_->get_descriptor()) &&
+      !original_horizon_)
+    original_horizon_ = header_.id_horizon != Timestamp() ? header_.id_horizon : Timestamp(Duration(sequence_));
   if (!header) {
     // The kernel writes files back in any order, so a power loss can keep the segments and not their header.
     std::string bytes(kKiB, '\0');
@@ -312,8 +316,10 @@ Result<void> SpoolLog::create_header(int remaining_retry_count) {
     if (created.error().code == ErrorCode::kNotFound && remaining_retry_count > 0)
       return create_header(remaining_retry_count - 1);
   }
-  if (created) write_origin();
-  return created;
+  if (!created) return created;
+  original_file_id_ = compute_file_id(header_file_->get_descriptor());
+  write_origin();
+  return {};
 }
 
 // Updates `base_path_` if the directory was renamed. Returns false if `header_file_` is not found.
@@ -435,7 +441,7 @@ void SpoolLog::write_origin() {
   const std::string path = base_path_ + std::string(kSpoolOriginSuffix);
   ::unlink(path.c_str());
   const FileDescriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (file) std::ignore = write_bytes(file.get(), encode_spool_origin(origin_), 0);
+  if (file) std::ignore = write_bytes(file.get(), encode_spool_origin(origin_, original_file_id_), 0);
 }
 
 Result<void> SpoolLog::create_segment() {
@@ -565,19 +571,25 @@ uint64_t SpoolLog::get_attempt_limit() const {
   return header_.attempt_limit;
 }
 
+std::optional<Timestamp> SpoolLog::find_original_horizon() const {
+  const std::lock_guard lock(mutex_);
+  return header_.attempt_limit < end_offset_ ? original_horizon_ : std::nullopt;
+}
+
 // An outdated header is safe unless it has a lower limit or a higher horizon, so only those changes need a sync.
-bool SpoolLog::record_attempt(const AttemptedRange& range, uint64_t planned_offset) {
+bool SpoolLog::record_attempt(const AttemptedRange& range, uint64_t planned_offset, bool keeps_limit) {
   const std::lock_guard lock(mutex_);
   const bool raises_cached_limit =
       cache_id_ && header_.attempt_limit == kNoAttemptLimit && range.end_offset > attempted_offset_;
   attempted_offset_ = std::max(attempted_offset_, range.end_offset);
-  const bool exceeds_limit = attempted_offset_ > header_.attempt_limit;
+  const bool restores_limit = keeps_limit && !has_ended_ && header_.attempt_limit == kNoAttemptLimit;
+  const bool exceeds_limit = attempted_offset_ > header_.attempt_limit || restores_limit;
   const bool lowers_horizon = range.id_horizon < header_.id_horizon;
   // The header's sent offset stays below an unsaved refusal, whose event keeps its horizon.
   const bool raises_horizon = !has_unsaved_refusal() && range.id_horizon - kIdHorizonResolution >= header_.id_horizon;
   if (lowers_horizon || raises_horizon) header_.id_horizon = range.id_horizon;
-  // A running writer would sync for each request, so it removes the limit.
-  if (exceeds_limit) header_.attempt_limit = has_ended_ ? std::max(attempted_offset_, planned_offset) : kNoAttemptLimit;
+  const uint64_t running_limit = keeps_limit ? attempted_offset_ : kNoAttemptLimit;
+  if (exceeds_limit) header_.attempt_limit = has_ended_ ? std::max(attempted_offset_, planned_offset) : running_limit;
   if (exceeds_limit || lowers_horizon) ++header_change_count_;
   if (header_file_ && (exceeds_limit || raises_cached_limit || lowers_horizon || raises_horizon))
     std::ignore = write_header();

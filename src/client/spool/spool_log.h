@@ -37,6 +37,7 @@ struct EndedLogFiles {
   SpoolHeader header;  // Reconstructed if the header file is damaged. Its sent offset accounts for the other files.
   std::map<uint64_t, uint64_t> segment_sizes;  // By start offset.
   std::optional<uint64_t> marker_offset;
+  uint64_t sequence = 0;
   bool may_have_synced_events = false;  // An empty header file is then damage, and no result of a power loss.
   std::shared_ptr<const LockFile> directory;
 };
@@ -98,10 +99,14 @@ class SpoolLog {
 
   AttemptedRange get_attempted_range() const;
   uint64_t get_attempt_limit() const;
+  // If the acquired log is a copy, and has events above its attempt limit, returns the earliest time at which a sender
+  // of the original can have stored one of them.
+  std::optional<Timestamp> find_original_horizon() const;
   // Must precede each request, and returns whether that may be sent. Otherwise a power loss could leave a header that
   // denies the attempt, and the caller must first run a job from create_header_sync. That sync also serves the later
-  // requests through `planned_offset`.
-  bool record_attempt(const AttemptedRange& range, uint64_t planned_offset = 0);
+  // requests of an ended log through `planned_offset`. A running writer replaces its attempt limit with a cached one,
+  // which spares its later requests the sync, unless it `keeps_limit`.
+  bool record_attempt(const AttemptedRange& range, uint64_t planned_offset = 0, bool keeps_limit = false);
   // Returns a job for any thread that syncs the recorded attempts. It may outlive the log.
   Task create_header_sync() const;
   // Records that no attempt has stored an event above `offset`, or will do so.
@@ -176,6 +181,7 @@ class SpoolLog {
   mutable std::mutex mutex_;
   SpoolHeader header_;
   SpoolOrigin origin_;
+  uint64_t original_file_id_ = 0;  // Of the header that the writer has created. Zero if unknown.
   RefusalFile refusal_file_;
   uint64_t sequence_ = 0;
   std::string base_path_;  // Of the files, without a suffix.
@@ -184,7 +190,8 @@ class SpoolLog {
   std::shared_ptr<LockFile> open_segment_;  // The last segment, while it accepts events.
   std::map<uint64_t, Segment> segments_;    // By start offset.
   std::optional<uint64_t> marker_offset_;
-  std::optional<uint64_t> cache_id_;  // Of a running writer's header file. See find_cache_id.
+  std::optional<uint64_t> cache_id_;           // Of a running writer's header file. See find_cache_id.
+  std::optional<Timestamp> original_horizon_;  // Set if the acquired log is a copy.
   FailedSync failed_sync_;
   Result<void> header_result_;   // After a failure, the header file is not written.
   Result<void> refusal_result_;  // Of the last try_remove_files.

@@ -99,6 +99,8 @@ class StoryWriter::Implementation final : ShardSender::Owner {
     schedule_step();
   }
 
+  void resume_requests() { schedule_step(); }
+
   void cancel_appends() {
     queue_.cancel_appends();
     schedule_step();
@@ -264,7 +266,7 @@ class StoryWriter::Implementation final : ShardSender::Owner {
   void handle_layout(const Result<StoryLayout>& layout) {
     is_resolving_ = false;
     schedule_step();
-    if (layout && options_.accept_story && !options_.accept_story(layout->story.id)) return queue_.stop_sending();
+    if (layout && options_.accept_story && !options_.accept_story(*layout)) return queue_.stop_sending();
     if (!layout && !is_retryable(layout.error().code)) {
       fail_deleted_story_events(layout.error());
       if (!shard_map_) queue_.expire_batches(ShardId(), kNever, layout.error());
@@ -439,6 +441,8 @@ TickTime StoryWriter::get_next_tick_time(Duration timeout) const {
 }
 
 void StoryWriter::flush_events() { implementation_->flush_events(); }
+
+void StoryWriter::resume_requests() { implementation_->resume_requests(); }
 
 bool StoryWriter::holds_events() const { return implementation_->holds_events(); }
 

@@ -31,10 +31,10 @@ struct StoryWriterOptions {
   std::function<void(const Error&)> on_stop;
   // Runs for each resolution of the path, before an event is sent to that story. If it returns false, the writer stops.
   // It must not use the writer.
-  std::function<bool(StoryId)> accept_story;
+  std::function<bool(const StoryLayout&)> accept_story;
   bool waits_for_reopening = false;  // See AppendRequest.
   // Runs before each request, which gives no event a keeper stamp below `lowest_stamp`, and has only events among the
-  // writer's first `end_index`. If it returns false, the request waits for a later call of flush_events. It must not
+  // writer's first `end_index`. If it returns false, the request waits for a later call of resume_requests. It must not
   // use the writer. With it, a request first waits for its connection, so that an unreachable keeper causes no attempt.
   std::function<bool(Timestamp lowest_stamp, uint64_t end_index)> accept_attempt;
   std::optional<ClaimHolder> claim{};  // See WriterOptions.
@@ -64,6 +64,8 @@ class StoryWriter {
   client::TickTime get_next_tick_time(Duration timeout) const;
   // Makes the pending appends stop waiting for a tick, because a caller is blocked on them.
   void flush_events();
+  // Repeats the calls of `accept_attempt` that have returned false.
+  void resume_requests();
 
   // These two require `shares_deadline`. The first returns whether a new event would wait for the earlier results.
   bool holds_events() const;

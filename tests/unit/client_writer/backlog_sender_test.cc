@@ -138,6 +138,85 @@ TEST_F(BacklogSenderTest, ALongOutageGivesARetryHorizonOnlyToTheEventsThatWereSe
   EXPECT_TRUE(requests.back().retry_horizons.empty());
 }
 
+// A writer of a story with a retention has had one acknowledgement.
+struct KilledWriterTest : BacklogSenderTest {
+  void SetUp() override {
+    retention = 1h;
+    log_sender.emplace(session, *sync_pool, log, *this);
+    append_event("acknowledged");
+    simulator.run_for(1s);
+    ASSERT_EQ(log.get_unsent_bytes(), 0);
+  }
+
+  void append_event(const std::string& operation_id, Timestamp timestamp = kUnstamped) {
+    ASSERT_TRUE(log.append_event({timestamp, operation_id, "", "", "payload"}));
+    log_sender->flush_events();
+  }
+
+  void kill_writer() {
+    log_sender.reset();
+    log.release_locks();
+  }
+
+  // A new file invalidates a cached limit, as a reboot does.
+  void replace_header_with_copy() {
+    const std::string copy_path = fmt::format("{}/copy", std::string(directory.get_path()));
+    std::filesystem::copy_file(log.get_header_path(), copy_path);
+    std::filesystem::rename(copy_path, log.get_header_path());
+  }
+
+  void flush_spool(bool is_forced) {
+    requests.clear();
+    sender.emplace(session, *sync_pool, list_spool(directory.get_path(), "")->ended_logs, is_forced, *this);
+    ASSERT_TRUE(simulator.run_until([&] { return sender->is_finished(); }));
+  }
+
+  SpoolLog log{directory.get_path(), kStoryPath, 0};
+  std::optional<LogSender> log_sender;
+};
+
+TEST_F(KilledWriterTest, OnlyItsSentEventsHaveARetryHorizonAfterAReboot) {
+  drops_request = [](const AppendRequest&) { return true; };
+  for (const char* operation_id : {"sent", "unsent-1", "unsent-2"}) {
+    append_event(operation_id);
+    simulator.run_for(100ms);
+  }
+  kill_writer();
+  replace_header_with_copy();
+  drops_request = {};
+  flush_spool(/*is_forced=*/false);
+  ASSERT_EQ(events.size(), 4);
+  EXPECT_EQ(requests.front().retry_horizons.size(), 1);
+  EXPECT_TRUE(requests.back().retry_horizons.empty());
+}
+
+TEST_F(KilledWriterTest, ItsOriginalFilesAreSentAfterTheRetention) {
+  append_event("unsent");
+  kill_writer();
+  simulator.run_for(2h);
+  flush_spool(/*is_forced=*/false);
+  EXPECT_EQ(events.size(), 2);
+}
+
+TEST_F(KilledWriterTest, ACopyThatIsOlderThanTheRetentionNeedsForce) {
+  append_event("unsent");
+  kill_writer();
+  replace_header_with_copy();
+  simulator.run_for(2h);
+  flush_spool(/*is_forced=*/false);
+  EXPECT_EQ(error_codes, std::vector{ErrorCode::kExpired});
+  EXPECT_TRUE(requests.empty());
+  flush_spool(/*is_forced=*/true);
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_TRUE(requests.back().retry_horizons.empty());
+}
+
+TEST_F(KilledWriterTest, SuppliedTimestampsDoNotWaitForASyncOfEachRequest) {
+  append_event("first", get_cluster_time());
+  simulator.run_for(1s);
+  EXPECT_EQ(log.get_attempt_limit(), kNoAttemptLimit);
+}
+
 TEST_F(BacklogSenderTest, SendsABacklogInPartsIfTheSearchForAllItsIdsTimesOut) {
   SpoolLog log(directory.get_path(), kStoryPath, 0);
   LogSender log_sender(session, *sync_pool, log, *this);

@@ -79,6 +79,7 @@ void FakeCluster::start_coordinator() {
         if (stale_layout) return responder.send_reply({.layout = *stale_layout, .cluster_time = get_cluster_time()});
         if (open_shards.empty()) return responder.send_error({ErrorCode::kNotFound, "the story was deleted"});
         StoryLayout layout{{story_id, request.path, kAcceptanceWindow}, open_shards};
+        layout.retention = retention;
         for (const ShardDescriptor& shard : open_shards) layout.routes.push_back(get_route(shard.partition));
         responder.send_reply({.layout = layout, .cluster_time = get_cluster_time()});
       });

@@ -56,6 +56,7 @@ struct FakeCluster {
   Duration commit_delay = 2ms;
   Duration tick{};
   Duration clock_step{};
+  std::optional<Duration> retention;  // Only the layout has it.
   Timestamp lost_through;
   bool has_unreadable_range = false;  // Every id may be in it.
   bool serves_shard_lookups = false;

@@ -30,7 +30,8 @@ constexpr const char* kStoryPath = "lab/run";
 // As the sync pool, it records what a power loss would leave of the header.
 class SpoolFaultRun final : FakeCluster, SpoolObserver, WorkerPool {
  public:
-  explicit SpoolFaultRun(uint64_t seed) : FakeCluster(seed) {
+  SpoolFaultRun(uint64_t seed, std::optional<Duration> story_retention) : FakeCluster(seed) {
+    retention = story_retention;
     loses_reply = [this](const AppendRequest&) { return draw_below(4) == 0; };
     reject_request = [this](const AppendRequest&) {
       request_event_index_ = 0;
@@ -81,6 +82,8 @@ class SpoolFaultRun final : FakeCluster, SpoolObserver, WorkerPool {
   void lose_power() {
     std::filesystem::rename(header_path_, fmt::format("{}/{}", std::string(directory_.get_path()), ++boot_count_));
     std::ofstream(header_path_) << synced_header_.value();
+    // This unsynced file would show the new inode to be a copy.
+    if (retention) std::filesystem::remove(std::filesystem::path(header_path_).replace_extension(kSpoolOriginSuffix));
   }
 
   // Without that horizon, the event would be stored again if a retention had dropped its id.
@@ -119,11 +122,13 @@ class SpoolFaultRun final : FakeCluster, SpoolObserver, WorkerPool {
   size_t boot_count_ = 0;
 };
 
-TEST(SpoolFaultTest, EachRetryOfALaterSenderHasAHorizonBelowTheStoredEvent) {
+using SpoolFaultTest = testing::TestWithParam<std::optional<Duration>>;
+
+TEST_P(SpoolFaultTest, EachRetryOfALaterSenderHasAHorizonBelowTheStoredEvent) {
   size_t retry_count = 0;
   for (uint64_t seed = 1; seed <= 60; ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    SpoolFaultRun run(seed);
+    SpoolFaultRun run(seed, GetParam());
     run.run_writer();
     for (Duration max_duration = 4ms; !run.run_next_sender(max_duration); max_duration *= 2)
       ASSERT_LT(max_duration, 1h);
@@ -132,6 +137,8 @@ TEST(SpoolFaultTest, EachRetryOfALaterSenderHasAHorizonBelowTheStoredEvent) {
   }
   EXPECT_GT(retry_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Retentions, SpoolFaultTest, testing::Values(std::nullopt, Duration(24h)));
 
 // A power loss may remove each new name whose directory was not synced.
 class SpoolDirectorySyncTest : public testing::Test {
