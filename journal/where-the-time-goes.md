@@ -274,7 +274,7 @@ The slowest leaders lost twice as much CPU time as the others, for the same work
 
 | Goal | Result | What stands in the way |
 |---|---|---|
-| A zone's loss: 1 s, no failed append | No failed append; **missed**, 3.4 and 4.0 s | The p99 is above a second for three seconds, and then mostly below 400 ms. Events that were due at the loss took up to 2.9 s, although no freeze exceeded 0.9 s. Single events took 3.4-4.0 s **seven to ten seconds later,** all of it before their stamp. That is not traced. The lead: keepers relayed requests with latencies of 2-5 s then, so some writers or readers still go through a relay to a silent node |
+| A zone's loss: 1 s, no failed append | No failed append; **missed**, 3.4 and 4.0 s | The p99 is above a second for three seconds, and then mostly below 400 ms. Events that were due at the loss took up to 2.9 s, although no freeze exceeded 0.9 s. Single events took 3.4-4.0 s **seven to ten seconds later,** all of it before their stamp. The first lead was a relay to a silent node, but the samples point to [an id lookup](bugs/lookup-waits-for-a-substitutes-rebuild.md) |
 | A pause: 1 s, and the same median | **Missed** narrowly, 1.1 and 1.2 s; the median rose by 0 and 12% | The slowest events, of the hot story, waited 0.5-0.6 s for their stamp, and as long again to become final |
 | Freezes without a fault: 300 ms | **Missed**, 471 and 519; 367 and 320 in the rise itself | The longest are now in the steady peak. In the third run, that story's reader and writer were starved hosts |
 | p99 within 1.25 times the skeleton's | Met: 182 and 166 for the rise and the peak, against 322 and 298 | That limit is weak, because the skeleton's split story waits for all 81 keepers. Without split stories, the better of its runs had 75, and we have 113-122 |

@@ -17,6 +17,9 @@ constexpr Duration kMaxLatencySample = 100ms;
 constexpr Duration kSilenceTimeout = 150ms;  // After the hedge delay.
 constexpr Duration kSilenceDuration = 2s;
 constexpr Duration kFindTimeout = 1s;
+constexpr Duration kReadHedgeDelay = 250ms;
+// Keeps the hedges from doubling an overload.
+constexpr size_t kMaxHedgedReadCount = 16;
 
 bool needs_event_read(const IdSearch& search) {
   return std::ranges::any_of(search.ids, [](const SearchedId& id) { return id.id_time != Timestamp(); });
@@ -126,12 +129,41 @@ bool IdSearcher::is_silent(const NodeEndpoint& merger) const {
 
 void IdSearcher::send_read(const SliceSearchPointer& slice_search) {
   slice_search->state = SliceSearch::State::kReading;
-  const auto on_reply = [this, slice_search](Result<IdSearchResult> result, const SharedBytes& /*attachment*/) {
-    if (result || slice_search->pending_attempt_count == 0) return finish_search(*slice_search, std::move(result));
-    slice_search->read_error = result.error();
+  const IdSlice slice = slice_search->search.slice;
+  client::TaskId hedge;
+  if (const std::optional<NodeEndpoint> reader = mergers_.select_merger(slice, slice_search->reader_name)) {
+    hedge = session_.schedule_task(
+        kReadHedgeDelay, scope_.bind([this, slice_search, name = reader->name] { hedge_read(slice_search, name); }));
+  }
+  const auto on_reply = [this, slice_search, hedge](Result<IdSearchResult> result, const SharedBytes& /*attachment*/) {
+    session_.cancel_task(hedge);
+    handle_read_result(*slice_search, std::move(result));
   };
-  mergers_.call_merger(slice_search->search.slice, ReadIdsRequest{slice_search->search}, scope_.bind(on_reply),
-                       slice_search->reader_name);
+  ++slice_search->pending_attempt_count;
+  mergers_.call_merger(slice, ReadIdsRequest{slice_search->search}, scope_.bind(on_reply), slice_search->reader_name);
+}
+
+void IdSearcher::hedge_read(const SliceSearchPointer& slice_search, const std::string& reader_name) {
+  if (!slice_search->callback || mergers_.needs_relay() || hedged_read_count_ == kMaxHedgedReadCount) return;
+  const std::vector<NodeEndpoint>& ranking = *slice_search->ranking;
+  const std::span holders(ranking.data(),
+                          std::min(slice_search->has_absent_holder ? 1 : kIdHolderCount, ranking.size()));
+  const auto holder = std::ranges::find_if(holders, [&](const NodeEndpoint& node) { return node.name != reader_name; });
+  if (holder == holders.end()) return;
+  const auto on_reply = [this, slice_search, reader_name](Result<IdSearchResult> result) {
+    --hedged_read_count_;
+    if (result && slice_search->callback) mergers_.mark_failed(reader_name);
+    handle_read_result(*slice_search, std::move(result));
+  };
+  ++hedged_read_count_;
+  ++slice_search->pending_attempt_count;
+  session_.get_rpc_client().call(holder->address, ReadIdsRequest{slice_search->search}, kIdRequestTimeout,
+                                 scope_.bind(on_reply));
+}
+
+void IdSearcher::handle_read_result(SliceSearch& slice_search, Result<IdSearchResult> result) {
+  if (--slice_search.pending_attempt_count == 0 || result) return finish_search(slice_search, std::move(result));
+  slice_search.read_error = result.error();
 }
 
 bool IdSearcher::queue_attempt(const SliceSearchPointer& slice_search, size_t rank) {

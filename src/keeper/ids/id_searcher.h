@@ -19,6 +19,7 @@ std::optional<IdRecord> find_last_record(const std::vector<IdRecord>& records, I
 // A search goes to one holder, in a FindIdsRequest that it shares with other searches. If that holder is slow or cannot
 // answer, the search also goes to the other one. If a holder lacks the index, it then goes to the other mergers in
 // turn, because a former holder may still have it, and skips the silent ones. The last resort is a ReadIdsRequest.
+// If that is slow, a holder gets it too, since its first recipient may be cut off, or have to build the index.
 //
 // A merger has only a few requests at a time. An overload therefore queues here, where the stories with the fewest
 // waiting ids go first, and causes no timeouts whose retries would add to it.
@@ -84,6 +85,8 @@ class IdSearcher {
   void detect_missing_holders(SliceSearch& slice_search) const;
   bool is_silent(const NodeEndpoint& merger) const;
   void send_read(const SliceSearchPointer& slice_search);
+  void hedge_read(const SliceSearchPointer& slice_search, const std::string& reader_name);
+  void handle_read_result(SliceSearch& slice_search, Result<IdSearchResult> result);
   // Returns whether the attempt must wait for a reply of the merger.
   bool queue_attempt(const SliceSearchPointer& slice_search, size_t rank);
   void schedule_send(MergerQueue& queue);
@@ -101,6 +104,7 @@ class IdSearcher {
   std::map<StoryId, uint8_t> slice_bits_;  // Of the stories that are known to have several slices.
   std::map<std::string, MergerQueue> queues_;
   NodeHealth slow_mergers_;
+  size_t hedged_read_count_ = 0;  // Of the pending hedges.
   CallbackScope scope_;
 };
 

@@ -36,7 +36,9 @@ class MergerCaller {
   // Returns whether the live mergers do not answer this keeper, so that a coordinator must relay its lookups.
   bool needs_relay() const { return needs_relay_; }
 
-  // Makes one attempt, at the first merger that has not failed recently: `preferred_name`, then the others by rank.
+  // Returns the first merger that has not failed recently: `preferred_name`, then the others by rank.
+  std::optional<NodeEndpoint> select_merger(IdSlice slice, const std::string& preferred_name);
+  // Makes one attempt, at the result of select_merger.
   template <typename Request>
   void call_merger(IdSlice slice, Request request, ReplyHandler<Request> callback,
                    const std::string& preferred_name = {}) {
@@ -60,7 +62,6 @@ class MergerCaller {
 
  private:
   MonotonicTime get_time() const { return session_.get_runtime().get_monotonic_time(); }
-  std::optional<NodeEndpoint> select_merger(IdSlice slice, const std::string& preferred_name);
   // Sets `needs_relay_`, and repeats while that is true.
   void probe_mergers();
 
@@ -72,6 +73,7 @@ class MergerCaller {
   NodeHealth health_;
   bool is_probing_ = false;
   bool needs_relay_ = false;
+  size_t minority_listing_count_ = 0;  // Consecutive ones in which most mergers are absent.
   MonotonicTime next_refresh_time_;
   RequestCoalescer<std::monostate, void> refreshes_;
   CallbackScope scope_;

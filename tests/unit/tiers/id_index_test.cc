@@ -185,6 +185,35 @@ TEST_F(IdIndexTest, HedgesLookupsWhileAHolderIsPaused) {
   }
 }
 
+// The other mergers have slow links, over which they need seconds to build the index.
+TEST_F(IdIndexTest, ALookupReturnsToTheOnlyLiveHolderAfterItsStall) {
+  scenario_.merger_count = 5;
+  start_cluster();
+  archive_ids("old", 10'000);
+  simulator_.run_for(2min);
+  const std::vector<Host*> holders = list_id_holders();
+  ASSERT_EQ(holders.size(), 2);
+  for (Host* merger : list_mergers()) {
+    if (std::ranges::count(holders, merger) == 0)
+      simulator_.get_network().set_link_faults(merger->get_name(), {.bytes_per_second = 50'000});
+  }
+  stop_host(*holders[0]);
+  simulator_.run_for(5s);
+  keeper::MergerCaller mergers(*session_);
+  keeper::IdSearcher searcher(*session_, mergers);
+  const IdSearch search{{layout_.story.id}, {{compute_id_fingerprint("old-7")}}, {{}, end_}, {{}, end_}};
+  holders[1]->process->pause();
+  size_t found_count = 0;
+  for (int index = 0; index < 3; ++index) {
+    searcher.search_story(
+        search, [&](const Result<IdSearchResult>& result) { found_count += result ? result->records.size() : 0; });
+    simulator_.run_for(200ms);
+  }
+  holders[1]->process->resume();
+  simulator_.run_for(400ms);
+  EXPECT_EQ(found_count, 3);
+}
+
 TEST_F(IdIndexTest, ABurstOfSearchesDelaysOnlyItsOwnStory) {
   constexpr size_t kBurstSearchCount = 500;
   start_cluster();
