@@ -156,7 +156,7 @@ void Session::list_mergers(Duration timeout, Callback<ListMergersReply> callback
       ListMergersRequest{}, timeout, [this, callback = std::move(callback)](Result<ListMergersReply> reply) {
         // A merger or a coordinator that has just started causes a shorter absence.
         const auto is_absent = [](const NodeStatus& merger) { return !merger.is_live && merger.absent_for >= 1s; };
-        if (reply && !reply->mergers.empty() && std::ranges::all_of(reply->mergers, is_absent))
+        if (reply && 2 * std::ranges::count_if(reply->mergers, is_absent) > std::ssize(reply->mergers))
           avoid_preferred_coordinator();
         callback(std::move(reply));
       });

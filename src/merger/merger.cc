@@ -53,7 +53,8 @@ struct Merger::Components {
                         .is_metadata_mirrored = metadata_archiver.is_metadata_mirrored(),
                         .extra_health_timeout = archive_health.get_extra_timeout(),
                         .drain_revision = drain_revision.value_or(Revision()),
-                        .failure_domain = tiers.directory.get_failure_domain()};
+                        .failure_domain = tiers.directory.get_failure_domain(),
+                        .unlisted_partitions = poller.list_failing_partitions()};
     for (const auto& [id, file] : local_files.get_files()) status.stored_bytes += file.table.content_size_bytes;
     return status;
   }

@@ -27,6 +27,10 @@ std::vector<NodeEndpoint> rank_mergers(StoryId story, const std::vector<NodeStat
   return endpoints;
 }
 
+bool has_live_minority(const std::vector<NodeStatus>& mergers) {
+  return 2 * std::ranges::count_if(mergers, &NodeStatus::is_live) < std::ssize(mergers);
+}
+
 std::vector<NodeEndpoint> select_mergers(StoryId story, const std::vector<NodeStatus>& mergers) {
   constexpr size_t kMergerCount = 4;
   std::vector<NodeEndpoint> live_mergers = rank_mergers(story, mergers, kMergerCount);

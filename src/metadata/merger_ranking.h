@@ -11,6 +11,8 @@ namespace storylog {
 std::vector<NodeEndpoint> rank_mergers(StoryId story, const std::vector<NodeStatus>& mergers, size_t max_count);
 // Returns all `mergers` in that order, live or not.
 std::vector<const NodeStatus*> sort_mergers(StoryId story, const std::vector<NodeStatus>& mergers);
+// Returns whether most of `mergers` are absent, as they are for a coordinator whose zone is cut off.
+bool has_live_minority(const std::vector<NodeStatus>& mergers);
 // Returns StoryLayout::mergers.
 std::vector<NodeEndpoint> select_mergers(StoryId story, const std::vector<NodeStatus>& mergers);
 

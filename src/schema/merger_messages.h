@@ -38,10 +38,13 @@ struct MergerStatus {
   Revision drain_revision;  // With `is_drained`: of the NodeStateRecord that it answers. Zero from release 0.5.0.
   // The one against which its health check compares the copies of its files. Absent from release 0.5.0.
   std::optional<FailureDomain> failure_domain;
+  // Of its own share, those whose shards it has failed to list for seconds. It may not reach their standby either.
+  std::vector<PartitionId> unlisted_partitions;
 
   STORYLOG_FIELDS((1, is_drained), (2, file_count), (3, stored_bytes), (4, unpublished_bytes), (5, archive_error),
                   (8, has_archive), (9, upload_copy_count), (10, lost_archive_ranges), (20, write_delay),
-                  (21, is_metadata_mirrored), (150, extra_health_timeout), (160, drain_revision), (161, failure_domain))
+                  (21, is_metadata_mirrored), (150, extra_health_timeout), (160, drain_revision), (161, failure_domain),
+                  (162, unlisted_partitions))
 };
 
 struct GetMergerStatusRequest {

@@ -5,10 +5,13 @@
 
 #include "coordinator/cluster/load_averages.h"
 #include "metadata/keys.h"
+#include "metadata/merger_ranking.h"
 #include "metadata/partition_route.h"
+#include "metadata/placement.h"
 #include "runtime/concurrent_loop.h"
 #include "schema/clock_messages.h"
 #include "schema/liveness_messages.h"
+#include "schema/merger_peer_messages.h"
 
 namespace storylog {
 namespace {
@@ -169,6 +172,19 @@ void ClusterMonitor::poll_nodes(Duration keeper_interval, KeeperAllowances allow
   discard_derived_state();
 }
 
+// A merger that accepts connections and can open none is live, but can neither poll nor call its standby.
+void ClusterMonitor::delegate_polling(const NodeView& merger) {
+  for (const PartitionId partition : merger.merger_status.unlisted_partitions) {
+    for (const NodeStatus* standby : sort_mergers(StoryId{partition.value}, get_mergers())) {
+      if (!standby->is_live || standby->node.name == merger.status.node.name ||
+          share_failure_domain(get_merger_failure_domain(), standby->node, merger.status.node))
+        continue;
+      session_.get_rpc_client().notify(standby->node.address, DelegatePollingRequest{partition});
+      break;
+    }
+  }
+}
+
 void ClusterMonitor::query_coordinators() {
   FindLiveMergersRequest request;
   for (const auto& [name, node] : view_.nodes) {
@@ -208,6 +224,7 @@ void ClusterMonitor::send_poll(NodeView& node, PollState& poll, const Request& r
   poll.send_time = runtime_.get_monotonic_time();
   const auto on_reply = [this, &node, &poll](Result<typename Request::Reply> reply) {
     finish_poll(node, poll, apply_reply(node, std::move(reply)) && !view_.has_stalled_disk(node));
+    if (node.status.is_live) delegate_polling(node);
   };
   session_.get_rpc_client().call(node.status.node.address, request, kPollTimeout, poll.scope.bind(on_reply));
 }

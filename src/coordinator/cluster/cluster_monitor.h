@@ -74,6 +74,7 @@ class ClusterMonitor {
   void finish_poll(NodeView& node, PollState& poll, bool is_live);
   void wait_for_first_polls(MonotonicTime call_time, const Callback<void>& callback);
   void query_coordinators();
+  void delegate_polling(const NodeView& merger);
   const std::vector<NodeStatus>& list_nodes(NodeRole role);
   void discard_derived_state();
 

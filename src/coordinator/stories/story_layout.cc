@@ -23,13 +23,29 @@ void add_member_unknown_ranges(const StoryCache& stories, StoryLayout& registry)
   for (const auto& [end, start] : times.get_starts_by_end()) registry.unknown_ranges.push_back({start, end});
 }
 
+// A coordinator that reaches at most half of the coordinators may be in a zone that is cut off, whose mergers cannot
+// serve reads. Every second one that it lists is therefore a merger that it does not reach.
+std::vector<NodeEndpoint> select_layout_mergers(ClusterMonitor& cluster, StoryId story) {
+  std::vector<NodeEndpoint> mergers = select_mergers(story, cluster.get_announced_mergers());
+  const std::vector<NodeStatus>& coordinators = cluster.get_coordinators();
+  if (2 * std::ranges::count_if(coordinators, &NodeStatus::is_live) > std::ssize(coordinators)) return mergers;
+  ptrdiff_t index = 1;
+  for (const NodeStatus* merger : sort_mergers(story, cluster.get_announced_mergers())) {
+    if (index > std::ssize(mergers)) break;
+    if (merger->is_live || std::ranges::count(mergers, merger->node.name, &NodeEndpoint::name) > 0) continue;
+    mergers.insert(mergers.begin() + index, {merger->node.name, merger->node.address});
+    index += 2;
+  }
+  return mergers;
+}
+
 }  // namespace
 
 StoryLayout make_story_layout(CoordinatorContext& context, const StoryRecord& record) {
   StoryLayout layout{.story = record.story,
                      .shards = record.shards,
                      .expired_through = context.confirmer.get_expired_through(record),
-                     .mergers = select_mergers(record.story.id, context.cluster.get_announced_mergers())};
+                     .mergers = select_layout_mergers(context.cluster, record.story.id)};
   layout.retention = record.retention;
   layout.running_time_end = context.confirmer.get_running_time().end;
   layout.change_count = record.change_count;

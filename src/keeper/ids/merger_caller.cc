@@ -13,6 +13,7 @@ constexpr Duration kRefreshTimeout = 2s;
 constexpr size_t kProbedMergerCount = 3;
 constexpr Duration kProbeTimeout = 500ms;
 constexpr Duration kProbeInterval = 500ms;
+constexpr size_t kMaxIgnoredListingCount = 4;
 
 bool has_live_merger(const std::vector<NodeStatus>& mergers) {
   return std::ranges::any_of(mergers, &NodeStatus::is_live);
@@ -77,7 +78,12 @@ void MergerCaller::refresh_mergers(Callback<void> callback) {
   const auto send_request = [this](const Callback<void>& on_done) {
     const auto on_reply = [this, on_done](Result<ListMergersReply> reply) {
       // This keeper may reach mergers that the coordinator does not, so they stay live until its own probes fail.
-      const bool is_ignored = reply && !has_live_merger(reply->mergers) && has_live_merger(mergers_) && !needs_relay_;
+      bool is_ignored = reply && !has_live_merger(reply->mergers) && has_live_merger(mergers_) && !needs_relay_;
+      // A coordinator that misses most mergers may be cut off, and the session then asks another one.
+      if (reply) minority_listing_count_ = has_live_minority(reply->mergers) ? minority_listing_count_ + 1 : 0;
+      const bool is_unconfirmed = minority_listing_count_ > 0 && minority_listing_count_ <= kMaxIgnoredListingCount;
+      is_ignored |=
+          is_unconfirmed && has_live_merger(mergers_) && !needs_relay_ && session_.get_coordinators().size() > 1;
       if (reply && !is_ignored) mergers_ = std::move(reply->mergers);
       next_refresh_time_ = get_time() + (is_ignored || !has_live_merger(mergers_) ? kProbeInterval : kRefreshInterval);
       rankings_.clear();

@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/expiry.h"
+#include "metadata/merger_ranking.h"
 
 namespace storylog {
 namespace {
@@ -65,11 +66,15 @@ ReportShardsReply MergeScheduler::handle_report(const ReportShardsRequest& repor
     plan.update_shard(shard, tiers_.get_monotonic_time(), report.merge_delay);
     reported_stories.insert(shard.story.id);
   }
+  // The zone of this merger may be cut off. Its builds then wait for the archive's grace period instead of failing.
+  const bool may_be_cut_off =
+      has_live_minority(tiers_.directory.get_mergers()) && !tiers_.replicator.can_store_two_copies();
   ReportShardsReply reply;
   for (const StoryId id : reported_stories) {
     // Each call visits all shards of the story, of which thousands can accumulate while nothing is published.
     notify_keepers(id, stories_.at(id).plan);
-    if (stories_.at(id).is_failing(tiers_.get_monotonic_time()) || is_stalled(id)) reply.failing_stories.push_back(id);
+    if (may_be_cut_off || stories_.at(id).is_failing(tiers_.get_monotonic_time()) || is_stalled(id))
+      reply.failing_stories.push_back(id);
   }
   return reply;
 }

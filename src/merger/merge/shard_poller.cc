@@ -138,6 +138,19 @@ void ShardPoller::send_report(const NodeEndpoint& owner, const ReportShardsReque
   rpc_client_.call(owner.address, report, kReportTimeout, on_reply);
 }
 
+std::vector<PartitionId> ShardPoller::list_failing_partitions() const {
+  const MonotonicTime now = tiers_.get_monotonic_time();
+  const std::vector<PartitionId>& partitions = tiers_.directory.get_partitions();
+  std::vector<PartitionId> failing_partitions;
+  for (size_t index = 0; index < partitions.size(); ++index) {
+    const auto poll = polls_.find(partitions[index]);
+    if (poll == polls_.end() || !tiers_.directory.is_assigned_to_self(index)) continue;
+    if (poll->second.error && now - poll->second.first_failure_time >= kPollTimeout)
+      failing_partitions.push_back(partitions[index]);
+  }
+  return failing_partitions;
+}
+
 void ShardPoller::add_problems(Problems& problems) const {
   for (const auto& [partition, poll] : polls_) {
     if (poll.error && tiers_.get_monotonic_time() - poll.first_failure_time > kMaxFailureDuration)

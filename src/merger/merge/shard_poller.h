@@ -18,6 +18,9 @@ class ShardPoller {
  public:
   explicit ShardPoller(Tiers& tiers);
 
+  // See MergerStatus::unlisted_partitions.
+  std::vector<PartitionId> list_failing_partitions() const;
+
  private:
   // Of an open shard that has closed an unpublished event.
   struct ShardProgress {

@@ -5,6 +5,7 @@
 
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
+#include "merger/catalog/catalog_storage.h"
 #include "metadata/keys.h"
 #include "node/node.h"
 #include "runtime/periodic_timer.h"
@@ -75,11 +76,11 @@ class ZoneTest : public ClusterFixture {
  protected:
   static constexpr int kStoryCount = 9;
 
-  void start_zones(size_t zone_count) {
+  void start_zones(size_t zone_count, size_t coordinator_count = 3) {
     scenario_.zone_count = zone_count;
     scenario_.merger_count = 6;
     scenario_.has_archive = true;
-    start_cluster(6, 3);
+    start_cluster(6, coordinator_count);
     ASSERT_TRUE(wait_for_tolerance(zone_count > 0 ? "zone" : "machine"));
   }
 
@@ -215,6 +216,41 @@ TEST_P(ZoneLossTest, ZoneThatReachesOnlyClientsAndEtcdAcknowledgesNothing) {
 
 INSTANTIATE_TEST_SUITE_P(Zones, ZoneLossTest, testing::Values("zone-0", "zone-1", "zone-2"));
 
+class OutboundCutTest : public ZoneTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(OutboundCutTest, MergingAndRetriesContinueWhileAZoneCanOpenNoConnection) {
+  start_zones(3);
+  for (int index = 0; index < kStoryCount; ++index) ASSERT_THAT(append_event(get_story(index), "first"), Succeeds());
+  simulator_.run_for(12s);
+  for (const Host* host : list_hosts(GetParam())) {
+    simulator_.get_network().cut_link(host->get_name(), SimulatedMetadata::kMachineName);
+    for (const Host& other : cluster_->get_hosts()) {
+      if (other.zone != GetParam())
+        simulator_.get_network().drop_connection_attempts(host->get_name(), other.get_name());
+    }
+    simulator_.get_network().reset_connections(host->get_name());
+  }
+  simulator_.run_for(3s);
+  std::vector<Timestamp> timestamps;
+  for (int round = 0; round < 10; ++round, simulator_.run_for(3s)) {
+    for (int index = 0; index < kStoryCount; ++index) {
+      const Timestamp start_time = simulator_.get_time();
+      ASSERT_THAT(append_event(get_story(index), "first"), Succeeds());
+      EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 2000);
+      const Result<Timestamp> timestamp = append_event(get_story(index), fmt::format("new-{}", round));
+      ASSERT_THAT(timestamp, Succeeds());
+      if (round == 0) timestamps.push_back(*timestamp);
+    }
+  }
+  for (int index = 0; index < kStoryCount; ++index) {
+    const StoryId story = read_story_record(get_story(index)).story.id;
+    const KeyListing listing = simulator_.get_metadata().list_keys(make_catalog_key(story));
+    EXPECT_GT(decode_catalog_listing(story, listing)->record->merged_through, timestamps[index]) << index;
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Zones, OutboundCutTest, testing::Values("zone-0", "zone-1", "zone-2"));
+
 // Clients that have no pending request when the zone fails, and so learn of it only through their next one.
 class OccasionalClientTest : public ZoneTest, public testing::WithParamInterface<int> {
  protected:
@@ -302,6 +338,22 @@ TEST_P(OccasionalClientTest, EventsBecomeFinalWithinASecondIfOnlyClientsAndEtcdR
 }
 
 INSTANTIATE_TEST_SUITE_P(Zones, OccasionalClientTest, testing::Range(0, 3));
+
+TEST_F(ZoneTest, ClientOfACutOffZonesCoordinatorsReadsMergedEvents) {
+  start_zones(3, 6);
+  for (int index = 0; index < kStoryCount; ++index) ASSERT_THAT(append_event(get_story(index), "first"), Succeeds());
+  simulator_.run_for(15s);
+  cut_off_zone("zone-0", false);
+  simulator_.run_for(5s);
+  const std::vector<Address> coordinators = cluster_->get_coordinators();
+  SimulatedProcess& process = simulator_.start_process("reader");
+  session_ = &process.emplace<Session>(process, std::vector{coordinators[0], coordinators[3]});
+  for (int index = 0; index < kStoryCount; ++index) {
+    const Timestamp start_time = simulator_.get_time();
+    expect_operation_ids(get_story(index), {"first"});
+    EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 2000);
+  }
+}
 
 TEST_F(ZoneTest, StandbyReplacesAKeeperThatFailsWhileAZoneIsDown) {
   start_zones(3);
