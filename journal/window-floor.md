@@ -72,5 +72,6 @@ That kernel cannot delay packets, so the gain is only simulated.
 ## What stands in the way
 
 - A keeper that is offered more than it can store stays behind whatever its writers do. Only the placement of leaders and shards helps.
-- A writer still falls behind if a delay that it does not cause exceeds about a second, or if it needs more than 256 KiB per round trip. Its window then returns to 4 KiB until the delay ends or the leader changes.
-  `KnownIssueFastWriterWhoseRequestsAreDelayed` shows the second case.
+- A writer still falls behind if a delay that it does not cause exceeds about a second. Its window then returns to 4 KiB until the delay ends or the leader changes, as
+  `KnownIssueWriterWhoseRequestsAreDelayedBySeconds` shows. To one writer, that delay looks like the queue of many others, so only the keeper could tell it which it is.
+- The limit of 256 KiB did the same to [a fast writer](bugs/fast-writer-on-a-slower-path.md), and was raised.

@@ -7,6 +7,8 @@ namespace {
 
 // Longer than a failover takes, so that the other keepers are not probed during one.
 constexpr Duration kProbeTimeout = 300ms;
+// Only an answer decides between the paths. That of a relay may need two connections and several round trips.
+constexpr Duration kMinPathProbeTimeout = 2s;
 // A leader that resumes after a stall answers the probes of all paths, and those of relays first.
 constexpr Duration kPathChangeDelay = 100ms;
 constexpr Duration kMaxRecordedLatency = 500ms;
@@ -56,14 +58,15 @@ void AppendTarget::report_reply(Duration latency) {
   if (standby_time_ && session_.get_runtime().get_monotonic_time() >= *standby_time_) open_standby_connections();
   if (!is_relaying() || !admit_probe()) return;
   const NodeEndpoint& leader = session_.find_route(partition_)->keepers.front();
-  probe_leader({leader.address}, [this, leader_name = leader.name](const Result<PartitionRoute>& reply) {
-    if (!is_answered(reply)) {
-      health_.mark_failed(leader_name, session_.get_runtime().get_monotonic_time());
-      return watch_route();
-    }
-    health_ = {};
-    should_reselect_ = is_relaying();
-  });
+  probe_leader({leader.address}, get_probe_timeout(),
+               [this, leader_name = leader.name](const Result<PartitionRoute>& reply) {
+                 if (!is_answered(reply)) {
+                   health_.mark_failed(leader_name, session_.get_runtime().get_monotonic_time());
+                   return watch_route();
+                 }
+                 health_ = {};
+                 should_reselect_ = is_relaying();
+               });
 }
 
 void AppendTarget::report_connection_failure() {
@@ -76,7 +79,7 @@ void AppendTarget::report_stall(Duration silence) {
   if (silence < get_max_expected_latency()) return;
   watch_route();
   if (!admit_probe()) return;
-  probe_leader(destination_, stall_scope_.bind([this](const Result<PartitionRoute>& reply) {
+  probe_leader(destination_, get_probe_timeout(), stall_scope_.bind([this](const Result<PartitionRoute>& reply) {
     if (!is_answered(reply)) probe_all_paths();
   }));
 }
@@ -90,7 +93,8 @@ void AppendTarget::probe_all_paths() {
       if (name == keeper_.name) return stall_scope_.cancel_callbacks();
       session_.schedule_task(kPathChangeDelay, stall_scope_.bind([this, name] { change_path(name); }));
     };
-    probe_leader(make_destination(route, keeper), stall_scope_.bind(on_reply));
+    probe_leader(make_destination(route, keeper), std::max(get_probe_timeout(), kMinPathProbeTimeout),
+                 stall_scope_.bind(on_reply));
   }
 }
 
@@ -132,9 +136,9 @@ bool AppendTarget::admit_probe() {
   return true;
 }
 
-void AppendTarget::probe_leader(const Destination& path, Callback<PartitionRoute> callback) {
+void AppendTarget::probe_leader(const Destination& path, Duration timeout, Callback<PartitionRoute> callback) {
   session_.get_rpc_client().call(
-      path, GetRouteRequest{partition_, epoch_}, get_probe_timeout(),
+      path, GetRouteRequest{partition_, epoch_}, timeout,
       scope_.bind([this, callback = std::move(callback)](const Result<PartitionRoute>& reply) {
         if (reply) session_.update_route(*reply);
         callback(reply);

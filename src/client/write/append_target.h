@@ -36,7 +36,7 @@ class AppendTarget {
   void open_standby_connections();
   Duration get_probe_timeout() const;
   bool admit_probe();
-  void probe_leader(const Destination& path, Callback<PartitionRoute> callback);
+  void probe_leader(const Destination& path, Duration timeout, Callback<PartitionRoute> callback);
   // Changes to the first path on which the leader answers, unless it also answers on the current one.
   void probe_all_paths();
   void change_path(const std::string& keeper_name);

@@ -16,7 +16,7 @@ namespace storylog::client {
 // floors together are one second of a load that the cluster has sustained, however many writers there are.
 class WindowFloor {
  public:
-  static constexpr size_t kMaxBytes = 256 * kKiB;
+  static constexpr size_t kMaxBytes = 8 * kMiB;
 
   size_t get_size_bytes() const { return size_bytes_; }
 
@@ -95,7 +95,7 @@ class CongestionWindow {
   }
 
  private:
-  static constexpr size_t kMaxBytes = 8 * kMiB;
+  static constexpr size_t kMaxBytes = WindowFloor::kMaxBytes;
   static constexpr size_t kMaxFailoverBytes = 32 * kKiB;
   static constexpr Duration kMaxQueueDelay = 100ms;
 

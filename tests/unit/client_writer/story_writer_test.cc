@@ -602,14 +602,20 @@ TEST_F(SteadyWriterTest, KeepsUpWhileItsRequestsAreDelayedRegardlessOfTheirSize)
   expect_stored_once_in_run_order();
 }
 
-// See journal/window-floor.md.
-TEST_F(SteadyWriterTest, KnownIssueFastWriterWhoseRequestsAreDelayed) {
+TEST_F(SteadyWriterTest, FastWriterKeepsUpWhileItsRequestsAreDelayed) {
   append_steadily(2s, 16 * kKiB);
   ASSERT_LE(count_pending_events(), 100);
   simulator.get_network().set_link_faults("keeper-0", {.receive_delay = 200ms});
-  append_steadily(3s, 16 * kKiB);
+  append_steadily(10s, 16 * kKiB);
+  EXPECT_LE(count_pending_events(), 100);
+}
+
+// See journal/window-floor.md.
+TEST_F(SteadyWriterTest, KnownIssueWriterWhoseRequestsAreDelayedBySeconds) {
+  simulator.get_network().set_link_faults("keeper-0", {.receive_delay = 1500ms});
+  append_steadily(20s);
   const int64_t pending_count = count_pending_events();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pending_count, 100), "pending_count");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(pending_count, 1000), "pending_count");
 }
 
 TEST_F(SteadyWriterTest, SendsTheBacklogOfAFailoverInOneRoundTrip) {
@@ -731,6 +737,13 @@ TEST_F(StoryWriterTest, KeepsTheDirectPathAfterAStallOfTheLeader) {
   keepers[0]->resume();
   EXPECT_LT(wait_for_results(), 200ms);
   EXPECT_EQ(requests.size(), 1);
+}
+
+TEST_F(StoryWriterTest, NewWriterSoonFindsARelayWithALongRoundTripToTheLeader) {
+  simulator.get_network().set_link_faults("keeper-0", {.delay = 160ms});
+  simulator.get_network().cut_link("client", "keeper-0");
+  append_numbered_events(1);
+  EXPECT_LT(wait_for_results() / 1ms, 1800);
 }
 
 TEST_F(StoryWriterTest, SkipsAPausedRelay) {
