@@ -23,5 +23,10 @@ early keep them when more arrive.
 
 **Tests.** `test_late_retry_blocks_no_other_http_client_while_the_mergers_are_down`, `UploadBudgetTest`.
 
-**Not fixed.** The threads that share a `Story` of the Python or C++ client still share its writer, and no attempt has been made. The expected failure is
-`test_late_retry_blocks_no_other_thread_of_a_story_while_the_mergers_are_down`.
+## Threads that share a `Story`
+
+They shared its writer, with the same effect. A direct append with an operation id now takes an idle writer from a pool of 32, and one whose append has timed out is replaced. Events without an id share a further writer.
+
+**Cost.** Up to 32 concurrent appends with ids share no request. Further ones share the last writer, so a late retry among those still delays the others there.
+
+**Test.** `test_late_retry_blocks_no_other_thread_of_a_story_while_the_mergers_are_down`.

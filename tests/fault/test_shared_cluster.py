@@ -165,7 +165,6 @@ def test_expired_events_do_not_count_towards_the_stored_bytes(cluster, stored_by
         wait_until(lambda: 100_000 <= admin.describe_chronicle("lab").stored_bytes < 101_000, TIMEOUT_SECONDS)
 
 
-@pytest.mark.xfail(reason="journal/bugs/shared-writers-block-other-clients.md", raises=AssertionError, strict=False)
 def test_late_retry_blocks_no_other_thread_of_a_story_while_the_mergers_are_down(cluster):
     with storylog.connect(cluster.endpoint) as client, ThreadPoolExecutor() as executor:
         story = client.story("lab/story")

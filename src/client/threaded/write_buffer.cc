@@ -18,6 +18,8 @@ constexpr Duration kBusyHandOverDelay = 500us;
 constexpr size_t kMinBusySubmissionCount = 4;
 // Above a failover, so that only an outage causes a notice.
 constexpr Duration kWaitNoticeDelay = 750ms;
+// Further concurrent events share the last one, and so its requests.
+constexpr size_t kMaxIsolatedBufferCount = 32;
 
 }  // namespace
 
@@ -75,9 +77,21 @@ FlushResult WriteBuffer::buffer_event(const NewEvent& event, Duration timeout, R
 
 void WriteBuffer::add_direct_event(const NewEvent& event, Duration timeout, AppendCallback callback) {
   ResultReceiver receiver = std::move(callback);
-  if (auto added = buffer_event(event, timeout, receiver); !added) {
-    std::get<AppendCallback>(receiver)(client::make_refusal(event, added.error()));
-  }
+  const FlushResult added =
+      event.operation_id ? buffer_isolated_event(event, timeout, receiver) : buffer_event(event, timeout, receiver);
+  if (!added) std::get<AppendCallback>(receiver)(client::make_refusal(event, added.error()));
+}
+
+FlushResult WriteBuffer::buffer_isolated_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver) {
+  if (auto usable = loop_->check_process(); !usable) return WriterError{usable.error()};
+  const std::lock_guard lock(isolation_mutex_);
+  std::erase_if(isolated_buffers_, [](const auto& buffer) { return buffer->has_timed_out_.load(); });
+  const auto idle =
+      std::ranges::find_if(isolated_buffers_, [](const auto& buffer) { return buffer->buffered_bytes_ == 0; });
+  if (idle != isolated_buffers_.end()) return (*idle)->buffer_event(event, timeout, receiver);
+  if (isolated_buffers_.size() < kMaxIsolatedBufferCount)
+    isolated_buffers_.push_back(std::make_shared<WriteBuffer>(loop_, story_path_, options_, waits_for_tick_));
+  return isolated_buffers_.back()->buffer_event(event, timeout, receiver);
 }
 
 void WriteBuffer::record_unknown_outcome(const std::string& operation_id, Completion<AppendResult>& completion) {
@@ -282,6 +296,7 @@ void WriteBuffer::handle_stop(const Error& error) {
 
 void WriteBuffer::finish_append(Submission& submission, size_t index, AppendResult&& result) {
   ++finished_count_;
+  if (!result && is_retryable(result.error().code)) has_timed_out_ = true;
   deliver_result(submission.receivers[index], std::move(result));
   if (++submission.finished_count == submission.receivers.size()) finish_submission(submission);
 }

@@ -26,7 +26,8 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
               bool waits_for_tick);
   ~WriteBuffer() override;
 
-  // Passes every failure to `callback`. Requires an unordered buffer.
+  // Passes every failure to `callback`. Requires an unordered buffer. An event with an operation id can wait for a
+  // lookup, which delays the later requests of its StoryWriter, so it gets a buffer of its own if one is available.
   void add_direct_event(const NewEvent& event, Duration timeout, AppendCallback callback);
 
   FlushResult add_event(const NewEvent& event, ResultReceiver& receiver) override;
@@ -59,6 +60,7 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   };
 
   FlushResult buffer_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
+  FlushResult buffer_isolated_event(const NewEvent& event, Duration timeout, ResultReceiver& receiver);
   Result<void> open_submission(Duration timeout);
   void post_wait();
   void log_failure(FailedEvent failure);
@@ -101,6 +103,10 @@ class WriteBuffer final : public EventBuffer, public std::enable_shared_from_thi
   bool has_callback_event_ = false;  // Otherwise the failure log alone blocks the events after a stop.
   std::atomic<size_t> buffered_bytes_ = 0;
   std::vector<Task> capacity_waiters_;
+
+  std::mutex isolation_mutex_;  // Precedes the `mutex_` of the isolated buffers.
+  std::vector<std::shared_ptr<WriteBuffer>> isolated_buffers_;
+  std::atomic<bool> has_timed_out_ = false;  // A keeper may still hold the request, and the later ones behind it.
 
   std::mutex unknown_id_mutex_;
   std::set<std::string> unknown_ids_;  // Of the resent events that an earlier attempt may have stored.
