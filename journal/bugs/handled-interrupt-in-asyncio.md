@@ -31,3 +31,10 @@ after a handled Ctrl-C. Comparing `Task.cancelling()` with the interrupt count w
 
 The third rule would count a Ctrl-C as handled once the main task uses the client without a `CancelledError` in `sys.exc_info()`. An experiment with Python 3.11 refuted it:
 after a real `SIGINT`, a coroutine that a `finally` block awaits sees no exception there once it has caught the error of a future. Its `close` would wait for the writer's timeout.
+
+## Another cancellation hid the mark
+
+- **Cause.** If the future that the main task awaits was already cancelled, the task receives that future's `CancelledError`, and asyncio drops the later message.
+- **Fix.** The handler puts the mark on that future too, through the private `_fut_waiter` and `_cancel_message`.
+- **Test.** `test_sigint_is_recognized_beside_another_cancellation`, the former expected failure.
+- **What remains.** If the main task is ready to run when the signal arrives, and is cancelled again before it does, the second cancellation replaces the message.

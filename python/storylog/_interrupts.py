@@ -40,6 +40,12 @@ class _MarkingTask:
         global _last_message
         _last_message = InterruptMessage("interrupted by SIGINT")
         _last_message.main_task = self._task
+        # If the awaited future is already cancelled, its CancelledError is the one that the task receives.
+        awaited: Any = self._task
+        while (waiter := getattr(awaited, "_fut_waiter", None)) is not None:
+            awaited = waiter
+        if awaited.cancelled():
+            awaited._cancel_message = _last_message
         return self._task.cancel(_last_message)
 
 

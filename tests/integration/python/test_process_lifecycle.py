@@ -161,7 +161,6 @@ def test_a_child_with_the_process_id_of_its_parent_exits(run_program, story):
 
 
 @pytest.mark.skipif(sys.version_info < (3, 11), reason="asyncio.run handles SIGINT from Python 3.11 on")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/handled-interrupt-in-asyncio.md")
 def test_sigint_is_recognized_beside_another_cancellation(run_program):
     run_program("""
         import asyncio, contextlib, signal
