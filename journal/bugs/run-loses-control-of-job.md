@@ -39,6 +39,10 @@ without their delay when the watchdog alone died. The scans start after 50 ms an
 | A PID namespace | It needs a user namespace, which changes the job's ids and disables setuid programs |
 | `ptrace` with `PTRACE_O_EXITKILL` | It disables setuid programs, debuggers and profilers |
 | A seccomp filter that reports `setsid` and `setpgid` | It needs `no_new_privs`, and those calls fail for good in the work that a successful command has detached |
+| A pipe that the job inherits | Its signal goes to one owner that was named in advance, not to whoever holds it |
+| A third process that searches `/proc` for an inherited mark | What kills `run` and the renamed watchdog together, such as a kill of all of `run`'s children, kills it too |
+| The successor searches for that mark | It usually runs on another host |
+| `LD_PRELOAD` for `setsid` and `setpgid` | It misses static programs, and loads code into every process of the job |
 
 These were judged by reading. The expected failure is `test_newly_detached_process_ends_if_run_and_its_watchdog_are_killed`.
 
