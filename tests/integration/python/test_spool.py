@@ -412,6 +412,32 @@ def test_the_events_of_a_job_that_is_killed_early_in_an_outage_outlast_the_reten
         assert client.flush_spool(spool, timeout=60).stored_count == 100
 
 
+def test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention(cluster, start_job, story, spool, tmp_path):
+    body = """
+        writer.append("opens the connection").result()
+        input("connected\\n")
+        for index in range(100):
+            writer.append(index, kind="step")
+        os._exit(0)
+    """
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        client.story(story.path).append("creates the story", timeout=60)
+        client.admin().set_retention(story.path, 3600)
+    job = start_job(cluster.endpoint, body)
+    assert job.stdout.readline() == "connected\n"
+    cluster.stop_nodes()
+    job.communicate("\n")
+    copy = shutil.copytree(spool, tmp_path / "copy")
+    cluster.run_local_command("start")
+    with storylog.connect(cluster.endpoint, timeout=60) as client:
+        drop_operation_ids(client, story.path)
+    arguments = ["spool", "flush", "--directory", copy, "--timeout=1m"]
+    *errors, report = cluster.run_client_command(*arguments, expected_status=1).records
+    assert (report["stored_count"], report["refused_count"]) == (0, 0)
+    assert "is a copy" in errors[0]["message"]
+    assert cluster.run_client_command(*arguments, "--force").record["stored_count"] == 100
+
+
 def test_flush_raises_for_a_timestamp_that_an_outage_has_delayed(cluster, story, spool):
     with storylog.connect(cluster.endpoint) as client:
         writer = client.story(story.path).writer(spool_directory=spool)
