@@ -8,6 +8,7 @@
 
 **Fix.** An upload whose first event has an id gets a writer with a shared deadline. `UploadWriter` retains the events that time out while more input may come, and sends them again, with their retry horizons, before the next one.
 Failing all later lines was rejected, because a live stream would then end at its first outage. Uploads without ids keep their separate deadlines: nobody can repeat them, and a shared one would fail more of their lines.
+OTLP stopped submitting after a timeout, but the records that it had submitted later kept their later deadlines. It now shares the deadline too.
 
 **Cost.** Those results are `OUTCOME_UNKNOWN` instead of `UNAVAILABLE` or `OVERLOADED`. An event has at least 7/8 of `timeout`, and a long upload drains its pipeline once in each eighth. Beyond 16 MiB of such events the upload ends with an error,
 which a live stream of 50 kB/s reaches after an outage of five minutes. It continued before, with a gap.

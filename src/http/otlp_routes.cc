@@ -118,7 +118,8 @@ class ExportHandler final : public RequestHandler {
   Result<StoryWriter*> get_writer(std::string_view story_path) {
     if (const auto cached = writers_.find(story_path); cached != writers_.end()) return cached->second.get();
     if (const Result<void> valid = validate_story_path(story_path); !valid) return valid.error();
-    std::shared_ptr<StoryWriter> writer = call_.client->get_writers().acquire_exclusive_writer(std::string(story_path));
+    std::shared_ptr<StoryWriter> writer =
+        call_.client->get_writers().acquire_ordered_writer(std::string(story_path), options_.timeout, {});
     return writers_.emplace(story_path, std::move(writer)).first->second.get();
   }
 
@@ -139,7 +140,7 @@ class ExportHandler final : public RequestHandler {
       pending_bytes_ -= size_bytes;
       schedule_step();
     };
-    (*writer)->append_event(record->event, options_.timeout, call_.scope.bind(on_result));
+    (*writer)->append_event(record->event, call_.scope.bind(on_result));
     return size_bytes;
   }
 

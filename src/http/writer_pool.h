@@ -21,7 +21,7 @@ class WriterPool {
 
   // Returns a writer that no other request uses. Releasing it discards its pending events.
   std::shared_ptr<StoryWriter> acquire_exclusive_writer(const std::string& story_path);
-  // The same with StoryWriterOptions::shares_deadline. `on_failure` runs only until the writer is released.
+  // The same with StoryWriterOptions::shares_deadline. `on_failure` may be empty, and runs only until the release.
   std::shared_ptr<StoryWriter> acquire_ordered_writer(const std::string& story_path, Duration timeout,
                                                       FailureCallback on_failure);
   // Returns a writer for a request whose only event is `event`. If that is small and has no operation id, concurrent

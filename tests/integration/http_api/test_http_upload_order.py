@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import signal
+import time
 
 from support.http_client import HttpClient, encode_lines, make_story_url
 
@@ -56,4 +57,28 @@ def test_upload_ends_once_too_many_events_have_timed_out_and_can_be_repeated(clu
         results = api.send_request(make_story_url("lab", "events?timeout=500ms"), body, 504).records
     assert "the rest of the body was ignored" in results[-1]["message"]
     api.send_request(make_story_url("lab", "events?timeout=2m"), body)
+    assert list_steps(cluster) == list(range(event_count))
+
+
+def test_repeated_otlp_export_keeps_its_order_under_a_rate_quota(cluster):
+    api = HttpClient(cluster)
+    api.send_request(make_story_url("lab", "events?timeout=60s"), make_event(0))
+    event_count = 400
+    records = [
+        {
+            "body": {"stringValue": "x" * 100_000},
+            "attributes": [{"key": "log.record.uid", "value": {"stringValue": str(step)}}],
+        }
+        for step in range(1, event_count)
+    ]
+    body = {"resourceLogs": [{"scopeLogs": [{"logRecords": records}]}]}
+
+    def send_export(timeout):
+        url = f"/v1/logs?story=lab/story&timeout={timeout}"
+        return api.send_request(url, body, None, headers={"Content-Type": "application/json"}).status
+
+    cluster.run_client_command("chronicle", "set-quota", "lab", "--events-per-second", "40")
+    time.sleep(2)  # The keepers receive their shares.
+    assert send_export("2s") in (200, 503)
+    assert send_export("2m") == 200
     assert list_steps(cluster) == list(range(event_count))
