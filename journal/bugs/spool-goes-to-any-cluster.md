@@ -12,3 +12,12 @@
   for the watcher does the same with the port 1, and needs that address in the watcher's endpoint. No sender can tell its spool from that of a stopped cluster.
 - **Still open.** Logs of 0.5.0 record no addresses, and senders of 0.5.0 read none.
 - **Tests.** `test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_no_other` and `..._go_to_its_other_address`.
+
+## A job's only coordinator was down
+
+- **Found by** a review of this fix, of which it was a regression.
+- **Symptom.** The job spooled its events, and `spool flush` through another coordinator needed `--force` until the first one returned.
+- **Cause.** A coordinator named only the nodes that answered it.
+- **Fix.** Its reply to a client also has the silent coordinators. Such an address counts only while no node of another cluster answers there, so the sender now always asks it.
+- **Cost.** A known address that drops packets delays the sender by 2 s. It needs a new coordinator, which knows up to five others, and the job must have used the advertised address, not an alias.
+- **Test.** `test_the_events_of_a_writer_whose_only_coordinator_is_down_go_to_another`.

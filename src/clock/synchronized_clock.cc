@@ -64,7 +64,13 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
       [this](const GetTimeRequest& request, const Responder<GetTimeReply>& responder) {
         const bool is_from_node = responder.get_rights() == nullptr;
         if (is_from_node && request.cluster == cluster_) sampler_.offer_sources(request.known_sources);
-        responder.send_reply(make_time_reply());
+        GetTimeReply reply = make_time_reply();
+        // A client learns the addresses of the silent coordinators too. A node must not take them for working sources.
+        for (const Address& address : request.cluster ? std::vector<Address>() : sampler_.list_references()) {
+          if (std::ranges::count(reply.known_sources, address, &TimeSourceAddress::address) == 0)
+            reply.known_sources.push_back({address, /*is_reference=*/true});
+        }
+        responder.send_reply(reply);
       });
   server.register_handler<AcceptClockJumpRequest>(
       [this](AcceptClockJumpRequest, const Responder<AcceptClockJumpReply>& responder) { accept_jump(responder); });

@@ -22,6 +22,7 @@ import pytest
 
 import storylog
 from support.cli import run_storylog
+from support.cluster import run_cluster
 from support.retention import drop_operation_ids
 from support.waiting import wait_until
 
@@ -628,6 +629,18 @@ def test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_its_other_a
     # The writer's addresses have 2 s to answer.
     wait_until(lambda: run_storylog(*arguments, expected_status=None).exit_status == 0)
     assert len(cluster.replay_events(story.path, "--wait=1m")) == 1
+
+
+def test_the_events_of_a_writer_whose_only_coordinator_is_down_go_to_another(start_job, story, spool, tmp_path):
+    with run_cluster(tmp_path / "cluster", coordinators=2) as cluster:
+        stopped, running = cluster.list_nodes("coordinator")
+        cluster.kill_node(stopped["name"])
+        start_job(stopped["address"], "writer.append(0)\nos._exit(0)").wait()
+        # After its restart, the other coordinator has never had an answer from the stopped one.
+        cluster.kill_node(running["name"])
+        cluster.restart_node(running["name"])
+        arguments = ["spool", "flush", "--endpoint", running["address"], "--directory", spool, "--timeout=1m"]
+        assert run_storylog(*arguments).record["stored_count"] == 1
 
 
 def test_the_events_of_a_deleted_story_need_force(start_job, cluster, story, spool, flush_spool):
