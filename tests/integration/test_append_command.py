@@ -260,3 +260,19 @@ def test_the_lines_after_one_that_a_full_spool_has_refused_fail_too(cluster, tmp
     records = cluster.run_client_command("append", "lab/run", *arguments, expected_status=1).records
     assert records[0]["spooled"] and "max_spool_bytes=1" in records[1]["message"]
     assert "the spool refused an earlier one" in records[2]["message"]
+
+
+def test_a_spooled_pipe_keeps_reading_under_a_rate_quota(shared_cluster, story, tmp_path):
+    line_count = 80_000  # Exceeds the lines that may wait for their results.
+    shared_cluster.run_client_command("append", story, "creates the chronicle")
+    shared_cluster.run_client_command("chronicle", "set-quota", story.split("/")[0], "--events-per-second=20")
+    arguments = ["append", story, "--file=-", "--raw", "--spool-directory", tmp_path / "spool"]
+    with stream_command(shared_cluster, *arguments) as process, ThreadPoolExecutor() as executor:
+        output = executor.submit(process.stdout.read)
+        written = executor.submit(process.stdin.write, b'{"step": 0}\n' * line_count)
+        try:
+            wait_until(written.done, timeout_seconds=60)
+        finally:
+            process.kill()
+        assert written.exception() is None
+        assert b'"error"' not in output.result()

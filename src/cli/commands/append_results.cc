@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "cli/deferred_interrupt.h"
 #include "core/format.h"
 #include "json/json_forms.h"
 
@@ -9,6 +10,7 @@ namespace storylog::cli {
 namespace {
 
 constexpr size_t kMaxEntryCount = 65536;
+constexpr std::chrono::milliseconds kInterruptCheckInterval(50);
 
 std::string format_acknowledgement(const Acknowledgement& acknowledgement, bool is_json) {
   if (!is_json) {
@@ -41,7 +43,9 @@ ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_
 
 AppendCallback AppendResultQueue::reserve_result(uint64_t line_number) {
   std::unique_lock lock(mutex_);
-  has_capacity_.wait(lock, [&] { return entries_.size() < kMaxEntryCount; });
+  // After a signal, the input ends soon, and its last lines must reach the writer before the client closes.
+  while (entries_.size() >= kMaxEntryCount && !DeferredInterrupt::is_pending())
+    has_capacity_.wait_for(lock, kInterruptCheckInterval);
   entries_.push_back({line_number, std::nullopt});
   return [this, entry = &entries_.back()](AppendResult result) {
     const std::lock_guard guard(mutex_);

@@ -19,7 +19,8 @@ ExitStatus write_append_result(const AppendResult& result, std::optional<uint64_
 // Restores the input order of append results, which complete in any order. Thread-safe.
 class AppendResultQueue {
  public:
-  // Returns the function that stores the result of the next line. Blocks while the queue is full.
+  // Returns the function that stores the result of the next line. Blocks while the queue is full and no signal is
+  // pending.
   AppendCallback reserve_result(uint64_t line_number);
   // Makes kOutcomeUnknown an error for the last reserved line even with a spool. Must precede that line's result.
   void mark_last_line_unspooled();

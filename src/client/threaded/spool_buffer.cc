@@ -17,6 +17,9 @@ using client::print_notice;
 using client::SpoolMonitor;
 
 constexpr size_t kMinDiscardCount = 1024;
+// This many callbacks of delayed events get their results as in an outage. Their caller may limit its pending appends,
+// and would otherwise stop long before the spool is full.
+constexpr size_t kMaxDelayedCallbackCount = 16384;
 
 WriterId generate_writer_id() {
   std::random_device device;
@@ -426,7 +429,12 @@ void SpoolBuffer::sync_delayed_events() {
 
 void SpoolBuffer::finish_sync(const Result<void>& result) {
   is_syncing_ = false;
-  if (log_->get_sent_offset() < previous_end_offset_) record_sync_result(result);
+  if (log_->get_sent_offset() >= previous_end_offset_) return;
+  record_sync_result(result);
+  std::unique_lock lock(mutex_);
+  if (pending_callback_count_ < kMaxDelayedCallbackCount) return;
+  lock.unlock();
+  resolve_spooled_results(/*includes_futures=*/false);
 }
 
 void SpoolBuffer::record_sync_result(const Result<void>& result) {
