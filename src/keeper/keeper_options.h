@@ -6,6 +6,7 @@
 
 #include "core/settings.h"
 #include "core/units.h"
+#include "replication/replicated_log.h"
 #include "replication/replication_options.h"
 #include "schema/protocol/append_messages.h"
 #include "schema/protocol/story.h"
@@ -21,6 +22,8 @@ struct KeeperOptions {
   // cores with other work. See journal/tick-by-utilization.md.
   Duration min_tick{};
   uint64_t index_bytes = 1088 * kMiB;
+  // A smaller index is too small for any traffic, so it refuses no holder, and its keeper leaves instead.
+  uint64_t min_shared_index_bytes = 4 * kMiB;
   uint64_t id_filter_bytes = 512 * kMiB;
   uint64_t claim_table_bytes = 256 * kMiB;  // Idle tables are evicted above it, and one story may use half.
   uint64_t claim_nonce_count = 4'000'000;   // Of a partition's answered claim calls whose deadlines have not passed.
@@ -34,8 +37,9 @@ struct KeeperOptions {
   Duration max_timestamp_lead = kMaxTimestampLead;
   Duration snapshot_interval = 10s;
   uint64_t snapshot_interval_bytes = 32 * kMiB;
-  Duration tombstone_retention = 1h;  // For this long, an ended and published shard names its successors.
-  bool accepts_claim_events = false;  // From writers, as in the releases before 0.5.0.
+  uint64_t max_snapshot_bytes = kMaxEntryBytes;  // New shards are refused at three quarters of it.
+  Duration tombstone_retention = 1h;             // For this long, an ended and published shard names its successors.
+  bool accepts_claim_events = false;             // From writers, as in the releases before 0.5.0.
   // Receives each table that a leader has loaded from `open_from` on. It reflects the claim events below `end`.
   std::function<void(const StoryDescriptor&, Timestamp end, Timestamp cutoff, std::vector<ClaimRecord>)>
       claim_load_observer;

@@ -487,7 +487,11 @@ void ClaimService::run_maintenance() {
   const MonotonicTime now = leader_.partition.keeper.node.runtime.get_monotonic_time();
   if (now < next_store_maintenance_time_) return;
   next_store_maintenance_time_ = now + kStoreMaintenanceInterval;
-  for (const auto& [shard, story] : stories_) story.store->run_maintenance();
+  for (const auto& [shard, story] : stories_) {
+    story.store->run_maintenance();
+    // Each store may have logged its shard's record, and all of them need not fit into one entry.
+    leader_.proposer.flush_large_entry();
+  }
   evict_tables();
 }
 

@@ -56,10 +56,12 @@ void EntryBuilder::add_version_section(ClusterVersion version) {
   add_section({SectionType::kClusterVersion, {}, SharedBytes(std::string(view_bytes(version)))});
 }
 
+size_t EntryBuilder::get_payload_bytes() const { return sizeof kEntryFormatVersion + size_bytes_; }
+
 EntryContent EntryBuilder::take_content() {
   if (sections_.empty()) return {};
   std::string payload;
-  payload.reserve(sizeof kEntryFormatVersion + size_bytes_);
+  payload.reserve(get_payload_bytes());
   payload.append(view_bytes(kEntryFormatVersion));
   for (const Section& section : sections_) {
     payload.append(view_bytes(section.type)).append(view_bytes(section.shard.value));

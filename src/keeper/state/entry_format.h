@@ -83,6 +83,8 @@ class EntryBuilder {
   ClusterVersion get_version() const { return version_; }
 
   size_t get_size_bytes() const { return size_bytes_; }
+  // Returns the size of the result of take_content. Requires a section.
+  size_t get_payload_bytes() const;
 
   // Resets the builder. The payload is empty if there is no section.
   EntryContent take_content();

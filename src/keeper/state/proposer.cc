@@ -8,9 +8,6 @@
 namespace storylog::keeper {
 namespace {
 
-// Leaves room for every shard to gain a predecessor or a successor.
-constexpr size_t kMaxTableBytes = 12 * kMiB;
-constexpr size_t kNearlyFullTableBytes = kMaxTableBytes - kMaxTableBytes / 6;
 constexpr size_t kFlushThresholdBytes = kMiB;
 constexpr int kUntrimmedIntervalFactor = 6;  // Of keeper.snapshot_interval, while a snapshot cannot be trimmed.
 
@@ -76,17 +73,17 @@ void Proposer::add_table_bytes(const ShardRecord& record, int sign) {
 bool Proposer::has_excess_ended_shards(std::string_view chronicle) const {
   const auto entry = ended_bytes_.find(chronicle);
   return entry != ended_bytes_.end() &&
-         exceeds_chronicle_share(entry->second, compute_free_amount(kNearlyFullTableBytes, table_bytes_));
+         exceeds_chronicle_share(entry->second, compute_free_amount(get_nearly_full_table_bytes(), table_bytes_));
 }
 
-bool Proposer::can_add_shard() const { return table_bytes_ < kMaxTableBytes; }
+bool Proposer::can_add_shard() const { return table_bytes_ < get_max_table_bytes(); }
 
-bool Proposer::is_table_nearly_full() const { return table_bytes_ >= kNearlyFullTableBytes; }
+bool Proposer::is_table_nearly_full() const { return table_bytes_ >= get_nearly_full_table_bytes(); }
 
 uint64_t Proposer::estimate_free_shard_count() const {
   if (is_table_nearly_full()) return 0;
   const size_t mean_bytes = (table_bytes_ + estimate_section_bytes({})) / (state_.get_shards().size() + 1);
-  return (kNearlyFullTableBytes - table_bytes_) / std::max<size_t>(mean_bytes, 1);
+  return (get_nearly_full_table_bytes() - table_bytes_) / std::max<size_t>(mean_bytes, 1);
 }
 
 Timestamp Proposer::allocate_stamp() {
@@ -163,9 +160,15 @@ void Proposer::wait_to_reply(CommitCallback callback, EntryTiming timing) {
   request_entry(timing);
 }
 
+bool Proposer::flush_large_entry() {
+  const bool is_large = builder_.get_size_bytes() >= kFlushThresholdBytes;
+  if (is_large) log_.flush_entry();
+  return is_large;
+}
+
 void Proposer::request_entry(EntryTiming timing) {
+  if (flush_large_entry()) return;
   const size_t size_bytes = builder_.get_size_bytes();
-  if (size_bytes >= kFlushThresholdBytes) return log_.flush_entry();
   // Admission control may accept no further append until this entry commits.
   const bool fills_backlog = size_bytes >= std::min(options_.min_commit_backlog_bytes, options_.commit_backlog_bytes);
   log_.request_entry(fills_backlog ? EntryTiming::kImmediate : timing);
@@ -239,9 +242,18 @@ void Proposer::log_snapshot() {
   }
 #endif
   if (logged_lease_clock_ != 0ns) add_lease_clock_section();
-  logged_dictionaries_.clear();
-  is_building_snapshot_ = true;
-  log_.flush_entry();
+  // Records grow after their shards were admitted, as by claims or a loss. Until some are removed, the log is only
+  // compacted.
+  if (const size_t size_bytes = builder_.get_payload_bytes(); size_bytes > options_.max_snapshot_bytes) {
+    STORYLOG_COVER("keeper.snapshot_too_large");
+    STORYLOG_LOG(kError, "cannot trim the log of partition={}: its {} shards need {} bytes, and a snapshot holds {}",
+                 log_.get_route().partition, shards_.size(), size_bytes, options_.max_snapshot_bytes);
+    builder_ = EntryBuilder(get_version());
+  } else {
+    logged_dictionaries_.clear();
+    is_building_snapshot_ = true;
+    log_.flush_entry();
+  }
   last_snapshot_time_ = log_.advance_clock();
   bytes_since_snapshot_ = 0;
 }

@@ -61,6 +61,8 @@ class Proposer {
 
   // Logs the changes so far: now if they are large, otherwise as `timing` specifies.
   void request_entry(EntryTiming timing = EntryTiming::kImmediate);
+  // Logs the changes so far if they are large, and returns whether it did. It separates changes like request_entry.
+  bool flush_large_entry();
   // Calls request_entry, and `callback` once that entry is applied. The callback must not call the log or this object.
   void wait_for_commit(CommitCallback callback, EntryTiming timing = EntryTiming::kImmediate);
 
@@ -102,6 +104,9 @@ class Proposer {
     bool is_reply = false;
   };
 
+  // Leaves room for every shard to gain a predecessor or a successor.
+  size_t get_max_table_bytes() const { return options_.max_snapshot_bytes / 4 * 3; }
+  size_t get_nearly_full_table_bytes() const { return get_max_table_bytes() / 6 * 5; }
   bool is_snapshot_due(Timestamp now) const;
   void log_snapshot();
   void add_table_bytes(const ShardRecord& record, int sign);

@@ -52,6 +52,48 @@ TEST_F(KeeperTrimTest, MakesNoProgressBelowTheTrimPoint) {
   EXPECT_EQ(reply.next_position, StoryPosition());
 }
 
+class SmallSnapshotTest : public KeeperTrimTest {
+ protected:
+  SmallSnapshotTest() { options_.max_snapshot_bytes = 16 * kKiB; }
+};
+
+TEST_F(SmallSnapshotTest, RecordsThatOutgrowASnapshotOnlyDelayTheTrim) {
+  const Timestamp now = simulator_.get_time();
+  std::vector<TransferShardRequest> requests;
+  for (uint64_t id = 1000;; ++id) {
+    const TransferShardRequest request{.story = {StoryId{id}, "c/s", kWindow, now},
+                                       .shard = {ShardId{id}, kFirstPartition},
+                                       .deadline = simulator_.get_time() + kShardOpenTimeout,
+                                       .is_first = true};
+    if (call_leader(kFirstPartition, request)->rejection) break;
+    requests.push_back(request);
+  }
+  // The successors of stories that had a loss and claims.
+  for (TransferShardRequest& request : requests) {
+    request.inheritance = {.floor = now,
+                           .min_stamp = now,
+                           .trimmed_through = now,
+                           .lost_through = now,
+                           .accepted_loss_through = now,
+                           .ids_expired_through = now,
+                           .highest_bound = now - 1ns,
+                           .lost_events_pending_at = now,
+                           .last_loss_at = now,
+                           .loss_accepted_at = now,
+                           .claims = ClaimSummary{.expired_through = now, .lost_through = now, .finish_fence_end = now},
+                           .revoked_bounds_through = now};
+    ASSERT_THAT(call_leader(kFirstPartition, request), IsAccepted());
+  }
+  simulator_.run_for(2s);
+  EXPECT_GT(count_untrimmed_entries(), 1500);
+  for (const TransferShardRequest& request : requests)
+    ASSERT_THAT(call_leader(kFirstPartition, EndShardRequest{kFirstPartition, request.shard.id}), IsAccepted());
+  simulator_.run_for(3s);
+  EXPECT_LT(count_untrimmed_entries(), 600);
+  for (const LogEntry& entry : partitions_[kFirstPartition].entries)
+    ASSERT_LE(entry.content.payload.size(), options_.max_snapshot_bytes);
+}
+
 TEST_F(KeeperTrimTest, TrimsTheLogUnlessAnEventIsUnpublished) {
   create_story(2);
   simulator_.run_for(2s);
