@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <optional>
@@ -31,11 +32,16 @@ class EntryCache {
     items_.push_back(
         {entry, entry->content->payload.size() + entry->content->compressed_payload.size() + kOverheadBytes});
     size_bytes_ += items_.back().size_bytes;
-    for (; size_bytes_ > capacity_bytes_; items_.pop_front()) {
+    // Without any payload, even the newest entries would be read from the disk.
+    const size_t max_bytes = capacity_bytes_ - std::min(metadata_bytes_, capacity_bytes_ / 8 * 7);
+    for (; size_bytes_ > max_bytes; items_.pop_front()) {
       size_bytes_ -= items_.front().size_bytes;
       if (const auto oldest = items_.front().entry.lock()) oldest->content.reset();
     }
   }
+  // Counts the memory that locates the evicted entries towards the capacity.
+  void add_metadata_bytes(size_t size_bytes) { metadata_bytes_ += size_bytes; }
+  void remove_metadata_bytes(size_t size_bytes) { metadata_bytes_ -= size_bytes; }
 
  private:
   static constexpr size_t kOverheadBytes = 4 * kKiB;  // Also bounds the number of items for empty entries.
@@ -47,6 +53,7 @@ class EntryCache {
 
   size_t capacity_bytes_;
   size_t size_bytes_ = 0;
+  size_t metadata_bytes_ = 0;
   std::deque<Item> items_;
 };
 

@@ -156,11 +156,7 @@ void EntryStore::insert_committed(const EntryPointer& entry) {
   if (index < trim_index_) return;
   STORYLOG_CHECK(!entry->is_committed, "index={}", index);
   entry->is_committed = true;
-  committed_payload_bytes_ += entry->record.payload_size;
-  if (const EntryPointer replaced = std::exchange(committed_.try_emplace(committed_.end(), index)->second, entry)) {
-    committed_payload_bytes_ -= replaced->record.payload_size;
-    entry->is_replacement = true;
-  }
+  committed_.insert_entry(entry);
   damaged_indexes_.erase(index);
   unreadable_indexes_.erase(index);
   superseded_indexes_.erase(index);
@@ -191,10 +187,10 @@ void EntryStore::apply_epoch_chain(const std::vector<EpochRecord>& epochs) {
   commit_indexes_.erase(commit_indexes_.begin(), commit_indexes_.lower_bound(active_epoch));
 
   for (const EpochRecord& epoch : epochs) {
-    const auto end = committed_.lower_bound(epoch.checkpoint_index);
-    for (auto iterator = committed_.upper_bound(epoch.base_index); iterator != end; ++iterator) {
-      const Epoch stored_epoch = iterator->second->record.epoch;
-      if (stored_epoch && stored_epoch < epoch.number) superseded_indexes_.insert(iterator->first);
+    for (LogIndex index = committed_.find_next_index(epoch.base_index + 1); index < epoch.checkpoint_index;
+         index = committed_.find_next_index(index + 1)) {
+      const Epoch stored_epoch = committed_.find_entry(index)->record.epoch;
+      if (stored_epoch && stored_epoch < epoch.number) superseded_indexes_.insert(index);
     }
   }
 }
@@ -202,10 +198,7 @@ void EntryStore::apply_epoch_chain(const std::vector<EpochRecord>& epochs) {
 void EntryStore::discard_abandoned_salvages(const EpochRecord& active_epoch, uint64_t last_number) {
   const uint64_t active_number = active_epoch.base_index >> kSalvageIndexShift;
   if (active_number >= last_number) return;
-  auto iterator = committed_.lower_bound((active_number + 1) << kSalvageIndexShift);
-  const auto end = committed_.lower_bound((last_number + 1) << kSalvageIndexShift);
-  for (; iterator != end; iterator = committed_.erase(iterator))
-    committed_payload_bytes_ -= iterator->second->record.payload_size;
+  committed_.erase_entries((active_number + 1) << kSalvageIndexShift, (last_number + 1) << kSalvageIndexShift);
 }
 
 void EntryStore::trim_entries(LogIndex snapshot_index) {
@@ -215,7 +208,7 @@ void EntryStore::trim_entries(LogIndex snapshot_index) {
       wal_.append_record(make_trim_record(snapshot ? snapshot->record.epoch : Epoch(), snapshot_index), {});
   // The entries keep their files until the trim record is durable; otherwise recovery could find an unexplained gap.
   wal_.wait_for_sync(
-      scope_.bind([this, location, entries = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
+      scope_.bind([this, location, files = extract_entries_below(snapshot_index)] { trim_record_ = location; }));
 }
 
 bool EntryStore::is_compacted_copy(LogIndex index) const {
@@ -249,7 +242,7 @@ void EntryStore::replace_entries(std::vector<LogEntry> entries, Callback<void> c
     if (!locations) return callback(locations.error());
     for (size_t index = 0; index < copies.size(); ++index) {
       copies[index]->location = (*locations)[index];
-      if (committed_.contains(copies[index]->record.index)) insert_committed(copies[index]);
+      if (committed_.has_entry(copies[index]->record.index)) insert_committed(copies[index]);
     }
     if (has_trim_record && trim_index == trim_index_) trim_record_ = locations->back();
     callback({});
@@ -257,18 +250,13 @@ void EntryStore::replace_entries(std::vector<LogEntry> entries, Callback<void> c
   wal_.write_compacted_file(std::move(records), scope_.bind(std::move(on_written)));
 }
 
-std::vector<EntryStore::EntryPointer> EntryStore::extract_entries_below(LogIndex index) {
+CommittedEntries::Files EntryStore::extract_entries_below(LogIndex index) {
   STORYLOG_CHECK(index >= trim_index_, "index={} trim_index={}", index, trim_index_);
   trim_index_ = index;
-  std::vector<EntryPointer> entries;
-  while (!committed_.empty() && committed_.begin()->first < index) {
-    entries.push_back(std::move(committed_.extract(committed_.begin()).mapped()));
-    committed_payload_bytes_ -= entries.back()->record.payload_size;
-  }
   for (auto* indexes : {&damaged_indexes_, &unreadable_indexes_, &superseded_indexes_})
     indexes->erase(indexes->begin(), indexes->lower_bound(index));
   raise_first_needed_index(index);
-  return entries;
+  return committed_.erase_entries(0, index);
 }
 
 void EntryStore::raise_first_needed_index(LogIndex snapshot_index) {
@@ -304,7 +292,7 @@ bool EntryStore::may_have_lost_entries(const EpochRecord& epoch, LogIndex log_en
 
 LogIndex EntryStore::find_first_missing() {
   first_absent_index_ = std::max(first_absent_index_, first_needed_index_);
-  while (committed_.contains(first_absent_index_)) ++first_absent_index_;
+  while (committed_.has_entry(first_absent_index_)) ++first_absent_index_;
   LogIndex index = first_absent_index_;
   for (const auto* indexes : {&damaged_indexes_, &unreadable_indexes_, &superseded_indexes_}) {
     const auto iterator = indexes->lower_bound(first_needed_index_);
@@ -315,8 +303,7 @@ LogIndex EntryStore::find_first_missing() {
 
 EntryStore::EntryPointer EntryStore::find_entry(Epoch epoch, LogIndex index) const {
   if (const auto iterator = uncommitted_.find({epoch, index}); iterator != uncommitted_.end()) return iterator->second;
-  const auto iterator = committed_.find(index);
-  return iterator == committed_.end() ? nullptr : iterator->second;
+  return committed_.find_entry(index);
 }
 
 std::vector<EntryStore::EntryPointer> EntryStore::list_entries(Epoch epoch, LogIndex first_index,
@@ -379,10 +366,10 @@ std::optional<std::string> EntryStore::find_cached_payload_ranges(
     const std::vector<PayloadRange>& payload_ranges) const {
   std::string output;
   output.reserve(sum_sizes(payload_ranges));
-  const StoredEntry* entry = nullptr;
+  EntryPointer entry;
   for (const PayloadRange& payload_range : payload_ranges) {
     if (entry == nullptr || entry->record.index != payload_range.index)
-      entry = committed_.at(payload_range.index).get();
+      entry = committed_.get_entry(payload_range.index);
     if (!entry->content || is_range_erased(*entry, payload_range)) return std::nullopt;
     output.append(entry->content->payload.view().substr(payload_range.offset, payload_range.size));
   }
@@ -394,7 +381,8 @@ void EntryStore::read_payload_ranges(const std::vector<PayloadRange>& payload_ra
   read.output.reserve(sum_sizes(payload_ranges));
   EntryPointer entry;
   for (const PayloadRange& payload_range : payload_ranges) {
-    if (entry == nullptr || entry->record.index != payload_range.index) entry = committed_.at(payload_range.index);
+    if (entry == nullptr || entry->record.index != payload_range.index)
+      entry = committed_.get_entry(payload_range.index);
     if (is_range_erased(*entry, payload_range)) {
       const Error error = make_error(ErrorCode::kUnavailable, "the events of entry {} of partition {} are published",
                                      payload_range.index, partition_);
@@ -428,7 +416,10 @@ void EntryStore::mark_for_repair(const StoredEntry& entry, const Error& error) {
   STORYLOG_COVER("replication.damaged_entry");
   const LogIndex index = entry.record.index;
   // Another copy may have replaced it during the read. An uncommitted one belongs to an epoch that has ended.
-  if (find_entry(Epoch(), index).get() != &entry) return;
+  const EntryPointer current = committed_.find_entry(index);
+  if (!current || current->location.file != entry.location.file ||
+      current->location.payload_offset != entry.location.payload_offset)
+    return;
   if (error.code == ErrorCode::kDataLoss) {
     unreadable_indexes_.erase(index);
     if (damaged_indexes_.insert(index).second)

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <limits>
 #include <map>
 #include <memory>
 #include <set>
 #include <utility>
 #include <vector>
 
-#include "replication/log/entry_cache.h"
+#include "replication/log/committed_entries.h"
 #include "replication/replicated_log.h"
 
 namespace storylog {
@@ -15,7 +14,6 @@ namespace storylog {
 // A copy that LogSalvage makes starts at PartitionRecord::salvage_number shifted by this many bits. No log grows from
 // one such index to the next.
 constexpr int kSalvageIndexShift = 40;
-constexpr LogIndex kMaxLogIndex = std::numeric_limits<LogIndex>::max();
 
 // One replica's log entries, in the WAL and in the cache.
 //
@@ -75,7 +73,7 @@ class EntryStore {
   void retry_unreadable_entries(const Task& on_read);
   size_t get_backlog_bytes() const { return std::max(unsynced_bytes_, uncommitted_bytes_); }
   // Returns the size of the committed entries' WAL records.
-  uint64_t get_committed_bytes() const { return committed_payload_bytes_ + committed_.size() * kWalRecordHeaderBytes; }
+  uint64_t get_committed_bytes() const { return committed_.get_record_bytes(); }
 
   // Returns a prefix of the range, of about 1 MiB at most: the committed entries, and the uncommitted ones of `epoch`.
   // The prefix is empty if the first entry is absent. Returns nullopt if the prefix needs a disk read.
@@ -100,7 +98,7 @@ class EntryStore {
   void insert_entry(const EntryPointer& entry);
   void insert_committed(const EntryPointer& entry);
   UncommittedEntries::iterator erase_uncommitted(UncommittedEntries::iterator iterator);
-  std::vector<EntryPointer> extract_entries_below(LogIndex index);
+  CommittedEntries::Files extract_entries_below(LogIndex index);
   EntryPointer find_entry(Epoch epoch, LogIndex index) const;
   std::vector<EntryPointer> list_entries(Epoch epoch, LogIndex first_index, LogIndex last_index) const;
   void read_from_disk(DiskRead read, Callback<std::string> callback);
@@ -110,7 +108,7 @@ class EntryStore {
   Wal& wal_;
   EntryCache& cache_;
   WorkerPool& readers_;
-  std::map<LogIndex, EntryPointer> committed_;
+  CommittedEntries committed_{partition_, cache_};
   UncommittedEntries uncommitted_;
   std::map<Epoch, LogIndex> commit_indexes_;
   std::set<LogIndex> damaged_indexes_;
@@ -125,7 +123,6 @@ class EntryStore {
   WalLocation trim_record_;  // Keeps the file with the newest durable trim record.
   size_t unsynced_bytes_ = 0;
   size_t uncommitted_bytes_ = 0;
-  uint64_t committed_payload_bytes_ = 0;
   CallbackScope scope_;
 };
 

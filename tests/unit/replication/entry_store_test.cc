@@ -2,7 +2,6 @@
 #include "replication/log/entry_store.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include "core/hash.h"
@@ -91,14 +90,50 @@ TEST_F(EntryStoreTest, CompactedFileTakesOverTheTrimRecord) {
   EXPECT_EQ(store_->get_trim_index(), 2);
 }
 
-// No memory budget counts them, and one unpublished event keeps all later entries.
-TEST_F(EntryStoreTest, KnownIssueEmptyEntriesTakeUnder32BytesOfMemoryEach) {
+// One unpublished event keeps all later entries.
+TEST_F(EntryStoreTest, EmptyEntriesTakeUnder32BytesOfMemoryEach) {
   constexpr size_t kEntryCount = 100'000;
   const size_t initial_bytes = ::mallinfo2().uordblks;
   for (LogIndex index = 3; index < 3 + kEntryCount; ++index) store_->recover_record({.index = index}, {}, "");
   const size_t entry_bytes = (::mallinfo2().uordblks - initial_bytes) / kEntryCount;
   if (entry_bytes == 0) GTEST_SKIP() << "a sanitizer has replaced the allocator";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(entry_bytes, 32), "entry_bytes");
+  EXPECT_LT(entry_bytes, 32);
+}
+
+TEST_F(EntryStoreTest, EvictedEntriesKeepTheirRecordsAndShrinkTheCache) {
+  constexpr LogIndex kEndIndex = 30'000;
+  constexpr Epoch kEpoch{1};
+  const auto count_cached_entries = [&](LogIndex end_index) {
+    size_t entry_count = 0;
+    while (store_->find_cached_entries(Epoch(), end_index - entry_count - 1, end_index - 1)) ++entry_count;
+    return entry_count;
+  };
+  size_t initial_cached_count = 0;
+  for (LogIndex index = 3; index < kEndIndex; ++index) {
+    store_->add_entry(kEpoch,
+                      {index, Timestamp(Duration(index)), {SharedBytes(std::to_string(index)), index % 7 == 0}});
+    store_->commit_entries(kEpoch, index);
+    if (index % 100 == 99) simulator_.run_for(100ms);
+    if (index == 999) initial_cached_count = count_cached_entries(index + 1);
+  }
+  EXPECT_LT(count_cached_entries(kEndIndex), initial_cached_count / 2);
+  EXPECT_EQ(store_->find_first_missing(), kEndIndex);
+  EXPECT_EQ(store_->get_recorded_commit_index(3), 0);
+  EXPECT_EQ(store_->get_recorded_commit_index(1000), 999);
+  ASSERT_TRUE(replace_entry(1030, "1030"));
+  store_->trim_entries(1001);
+  EXPECT_FALSE(store_->find_clock(1000));
+  std::optional<std::vector<LogEntry>> entries;
+  store_->read_entries(Epoch(), 1001, 1029, [&](Result<std::vector<LogEntry>> read) { entries = *read; });
+  ASSERT_TRUE(simulator_.run_until([&] { return entries.has_value(); }));
+  ASSERT_EQ(entries->size(), 29);
+  for (const LogEntry& entry : *entries) {
+    EXPECT_EQ(entry.clock, Timestamp(Duration(entry.index)));
+    EXPECT_EQ(entry.content.payload.view(), std::to_string(entry.index));
+    EXPECT_EQ(entry.content.is_snapshot, entry.index % 7 == 0);
+  }
+  store_->trim_entries(kEndIndex - 1);
+  EXPECT_EQ(store_->get_committed_bytes(), kWalRecordHeaderBytes + 5);
 }
 
 TEST_F(EntryStoreTest, FullDiskKeepsTheOriginals) {
