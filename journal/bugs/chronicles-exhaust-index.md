@@ -40,4 +40,11 @@ possible before, while a shard defers the ids of a lost range. The bound is now 
 
 **Tests.** `SmallIndexTest.BurstsOfManyChroniclesDoNotExhaustTheReserve`, `EventRefusalTest.NearlyFullIndexDefersASuffixOfABurst` and `StampBoundAppliesToThePrefixBeforeDeferredEvents`.
 
-**Untried.** The disk has no such reserve, because other programs fill it too. By the code, four chronicles can exhaust one of up to 54 GiB.
+## The disk had no such reserve (K54)
+
+**Found** by reading. In a simulation, a few chronicles with long windows exhausted the keepers' disks in the same way.
+
+**Fix.** The rule for the last sixteenth applies to the disk too, for stories with a window of a minute or more, or an unpublished event of that age. A first version applied it to all, and `TwoSmallDisksTest` showed
+that it refused ordinary chronicles for good on a disk that other programs had filled. **Cost:** in that state, such a story's chronicle is refused at 1/32 of the free space. No limit on growth covers the disk, so a burst between two samples can still take the rest.
+
+**Test.** `SmallDiskTest.AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShares`.

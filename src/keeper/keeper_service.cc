@@ -285,9 +285,10 @@ void KeeperService::update_back_pressure() {
 void KeeperService::report_index_space() {
   const uint64_t limit_bytes = context_.options.index_bytes;
   const uint64_t free_bytes = compute_free_amount(limit_bytes, compute_index_bytes());
-  if (free_bytes >= limit_bytes / 2 || compute_index_reserve(limit_bytes) == 0) return;
+  if (free_bytes >= limit_bytes / 2 || limit_bytes < context_.options.min_shared_index_bytes) return;
   for (auto& [partition, replica] : replicas_)
-    replica.report_index_space(free_bytes / replicas_.size(), compute_index_reserve(limit_bytes) / replicas_.size());
+    replica.report_index_space(free_bytes / replicas_.size(),
+                               compute_small_holder_reserve(limit_bytes) / replicas_.size());
 }
 
 // New events release trimmed memory too, but they are refused while too much of it is held.

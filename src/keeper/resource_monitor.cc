@@ -78,7 +78,7 @@ bool ResourceMonitor::needs_back_pressure() const {
 std::vector<ResourceUsage> ResourceMonitor::list_resource_usage(uint64_t index_bytes, uint64_t wal_bytes) const {
   std::vector<ResourceUsage> usage = {{Resource::kIndexMemory, index_bytes,
                                        compute_free_amount(options_.index_bytes, index_bytes),
-                                       std::max(options_.index_bytes / 16, 4 * kMiB)}};
+                                       std::max(options_.index_bytes / 16, options_.min_shared_index_bytes)}};
   if (disk_space_) {
     usage.push_back({Resource::kDisk, wal_bytes,
                      compute_free_amount(disk_space_->available_bytes, get_disk_reserve_bytes()),

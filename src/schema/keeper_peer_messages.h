@@ -45,8 +45,10 @@ struct TransferShardReply {
   std::optional<Rejection> rejection;  // Absent once the request is committed.
   // If the shard opened now, its leader would have to ask a merger about every new caller-chosen id.
   bool is_loading_filters = false;
+  // Why the request had no effect, or empty. Only in reply to a request with `is_deferrable`.
+  std::string deferral_cause;
 
-  STORYLOG_FIELDS((1, rejection), (2, is_loading_filters))
+  STORYLOG_FIELDS((1, rejection), (2, is_loading_filters), (3, deferral_cause))
 };
 
 // Adds ids of committed events to an importing shard, and finally opens it. The source sends one request at a time to
@@ -64,9 +66,11 @@ struct TransferShardRequest {
   std::string ids;                              // Encoded by append_id_entry.
   std::optional<ShardInheritance> inheritance;  // Set in the last request.
   std::vector<std::string> registrations;       // Encoded by encode_registration.
+  // The source is still open, so its ids can wait until the story has room for them, like new events.
+  bool is_deferrable = false;
 
   STORYLOG_FIELDS((1, story), (2, shard), (3, deadline), (4, is_first), (5, skipped_ids_through), (6, ids),
-                  (7, inheritance), (8, registrations))
+                  (7, inheritance), (8, registrations), (9, is_deferrable))
 };
 
 struct RestoreShardReply {

@@ -71,7 +71,6 @@ def test_replay_of_many_runs_costs_no_more_than_one_of_the_whole_story(cluster):
     assert measure_cpu_ticks(*(f"--run-id=run-{290 * index}" for index in range(1024))) <= 2 * measure_cpu_ticks()
 
 
-@expect_failure("resharding-exhausts-indexes", depends_on_timing=True)
 def test_resharding_of_open_stories_refuses_no_other_chronicle(start_cluster):
     cluster = start_cluster(settings={"keeper.memory_bytes": "128MiB"})
     paths = ["large/first", "large/second"]

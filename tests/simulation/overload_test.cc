@@ -3,9 +3,11 @@
 
 #include <list>
 
+#include "client/admin_operations.h"
 #include "client/claims/claim_call.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
+#include "schema/keeper_control_messages.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
 #include "simulation/harness/cluster_operator.h"
@@ -195,20 +197,24 @@ TEST_F(SaturatedClusterTest, KeepsAnotherChroniclesCommitsShortWhileAFloodSatura
   EXPECT_GE(other_writer.take_acknowledged_count(), 7);
 }
 
-class SmallIndexTest : public SaturatedClusterTest {
+class ResourceShareTest : public SaturatedClusterTest {
  protected:
-  SmallIndexTest() : SaturatedClusterTest({.index_bytes = 16 * kMiB}) {}
+  using SaturatedClusterTest::SaturatedClusterTest;
+
+  static std::string make_busy_path(int chronicle_index) { return fmt::format("busy{}/window", chronicle_index); }
 
   // Appends `burst_event_count` events per 100 ms to a story with a long window. Returns the message of the refusal.
-  std::string append_until_refused(int chronicle_index, size_t burst_event_count) {
-    const std::string path = fmt::format("busy{}/window", chronicle_index);
-    call_coordinator(CreateStoryRequest{path, {.acceptance_window = 1h}});
+  std::string append_until_refused(const std::string& path, size_t burst_event_count, size_t payload_bytes = 0,
+                                   Duration window = 1h) {
+    call_coordinator(CreateStoryRequest{path, {.acceptance_window = window}});
     std::string error_message;
+    std::string payload(payload_bytes, 'x');
     size_t pending_count = 0;
     StoryWriter writer(session_, path, {});
     do {
       for (; pending_count < burst_event_count; ++pending_count) {
-        writer.append_event({}, [&](const AppendResult& result) {
+        std::ranges::generate(payload, [this] { return session_.get_runtime().generate_random(); });
+        writer.append_event({.payload = payload}, [&](const AppendResult& result) {
           --pending_count;
           if (!result) error_message = result.error().message;
         });
@@ -226,21 +232,88 @@ class SmallIndexTest : public SaturatedClusterTest {
   }
 };
 
+class SmallIndexTest : public ResourceShareTest {
+ protected:
+  static constexpr Duration kOpenDuration = 4min;
+
+  SmallIndexTest() : ResourceShareTest({.index_bytes = 16 * kMiB}) {}
+
+  // Leaves two stories of one chronicle at their shares, with reshards that may be unfinished.
+  void reshard_full_stories() {
+    for (const char* path : {"busy/first", "busy/second"}) append_until_refused(path, 5000, 0, kOpenDuration);
+    for (const uint32_t shard_count : {3, 1, 2, 7, 3, 16, 1}) {
+      for (const char* path : {"busy/first", "busy/second"})
+        session_.call_coordinator(ReshardStoryRequest{path, shard_count}, 1s, [](const Result<StorySummary>&) {});
+      simulator_.run_for(3s);
+    }
+  }
+
+  // Returns nullopt if the story does not exist.
+  std::optional<std::string> fetch_story_state(const std::string& path) {
+    std::optional<Result<DescribeStoryReply>> reply;
+    session_.call_coordinator(DescribeStoryRequest{path}, 10s, [&](auto result) { reply = std::move(result); });
+    simulator_.run_until([&] { return reply.has_value(); });
+    return reply.value() ? std::optional((*reply)->summary.state) : std::nullopt;
+  }
+};
+
+TEST_F(SmallIndexTest, ReshardingRefusesNoOtherChronicleAndEndsAfterThePublication) {
+  reshard_full_stories();
+  EXPECT_TRUE(try_quiet_append());
+  EXPECT_THAT(ClusterOperator(simulator_, cluster_).fetch_problems(),
+              testing::Not(testing::Contains(testing::HasSubstr("the index's share"))));
+  simulator_.run_for(kOpenDuration + 1min);
+  for (const char* path : {"busy/first", "busy/second"}) EXPECT_EQ(fetch_story_state(path), "active");
+  EXPECT_THAT(ClusterOperator(simulator_, cluster_).fetch_problems(), testing::IsEmpty());
+}
+
+TEST_F(SmallIndexTest, DeletionCancelsAHandoffThatWaitsForMemory) {
+  reshard_full_stories();
+  for (const char* path : {"busy/first", "busy/second"}) ASSERT_EQ(fetch_story_state(path), "resharding");
+  for (const char* path : {"busy/first", "busy/second"}) {
+    std::optional<Result<void>> deleted;
+    delete_story(session_, path, 5s, [&](Result<void> result) { deleted = std::move(result); });
+    simulator_.run_until([&] { return deleted.has_value(); });
+    EXPECT_TRUE(deleted.value()) << deleted->error().message;
+  }
+  simulator_.run_for(30s);
+  EXPECT_THAT(ClusterOperator(simulator_, cluster_).fetch_problems(), testing::IsEmpty());
+  for (const std::string name : {"keeper-0", "keeper-1", "keeper-2"}) {
+    std::optional<Result<KeeperLoad>> load;
+    session_.get_rpc_client().call(Address(name + ":7400"), GetKeeperLoadRequest{.node_name = name}, 1s,
+                                   [&](Result<KeeperLoad> reply) { load = std::move(reply); });
+    simulator_.run_until([&] { return load.has_value(); });
+    EXPECT_LT(load.value()->index_bytes, 256 * kKiB) << name;
+  }
+}
+
 TEST_F(SmallIndexTest, AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShares) {
   for (int index = 0; index < 8; ++index)
-    ASSERT_THAT(append_until_refused(index, 1000), testing::HasSubstr("exceeds its share of keeper.memory_bytes"));
+    ASSERT_THAT(append_until_refused(make_busy_path(index), 1000),
+                testing::HasSubstr("exceeds its share of keeper.memory_bytes"));
   EXPECT_TRUE(try_quiet_append());
 }
 
 TEST_F(SmallIndexTest, BurstsOfManyChroniclesDoNotExhaustTheReserve) {
-  for (int index = 0; index < 20 && try_quiet_append(); ++index) append_until_refused(index, 10'000);
+  for (int index = 0; index < 20 && try_quiet_append(); ++index) append_until_refused(make_busy_path(index), 10'000);
   EXPECT_TRUE(try_quiet_append());
 }
 
-class SmallDiskTest : public SaturatedClusterTest {
+class SmallDiskTest : public ResourceShareTest {
  protected:
-  SmallDiskTest() : SaturatedClusterTest({.replication = {.wal_file_bytes = 256 * kKiB}}) {}
+  SmallDiskTest() : ResourceShareTest({.replication = {.wal_file_bytes = 256 * kKiB}}) {}
 };
+
+TEST_F(SmallDiskTest, AcceptsAQuietChronicleWhileManyChroniclesExceedTheirShares) {
+  for (Host& host : cluster_.get_hosts()) {
+    if (host.role == NodeRole::kKeeper) host.machine.get_disk().get_faults().capacity_bytes = 128 * kMiB;
+  }
+  for (int index = 0; index < 6; ++index) {
+    ASSERT_THAT(append_until_refused(make_busy_path(index), 20, 10'000),
+                testing::HasSubstr("exceeds its share of the disk"));
+  }
+  EXPECT_TRUE(try_quiet_append());
+}
 
 TEST_F(SmallDiskTest, RefusesOnlyTheChronicleWhoseLongWindowRetainsTheLog) {
   for (Host& host : cluster_.get_hosts()) {

@@ -1,6 +1,7 @@
 #include "coordinator/stories/story_operation.h"
 
 #include <algorithm>
+#include <set>
 
 #include "coordinator/balancer/shard_planner.h"
 #include "coordinator/stories/new_shards.h"
@@ -31,8 +32,9 @@ void StoryOperation::run_next_step() {
     if (is_registry_path(path_)) return create_shards(record_.story.created_at);
     return append_registry_entry(false, [this](Timestamp created_at) { create_shards(created_at); });
   }
-  if (!record_.handoffs.empty()) return run_handoffs();
-  record_.state == StoryState::kDeleting ? end_shards() : plan_handoffs();
+  const bool is_deleting = record_.state == StoryState::kDeleting;
+  if (!record_.handoffs.empty()) return is_deleting ? cancel_handoffs() : run_handoffs();
+  is_deleting ? end_shards() : plan_handoffs();
 }
 
 void StoryOperation::create_shards(Timestamp created_at) {
@@ -65,6 +67,34 @@ void StoryOperation::plan_handoffs() {
     record.handoffs = record_.handoffs;
     return true;
   });
+}
+
+// A split or move may wait for memory that only the deletion frees. It can be cancelled until its source has ended.
+void StoryOperation::cancel_handoffs() {
+  std::vector<ShardDescriptor> sources;
+  for (const HandoffIntent& handoff : record_.handoffs) {
+    if (handoff.sources.size() == 1) sources.push_back(handoff.sources.front());
+  }
+  if (sources.empty()) return run_handoffs();
+  const auto cancelled_sources = std::make_shared<std::set<ShardId>>();
+  const auto on_reply = join_replies(sources.size(), [this, cancelled_sources] {
+    if (cancelled_sources->empty()) return run_handoffs();
+    commit_step([cancelled_sources](StoryRecord& record) {
+      return std::erase_if(record.handoffs, [&](const HandoffIntent& handoff) {
+               return cancelled_sources->contains(handoff.sources.front().id);
+             }) > 0;
+    });
+  });
+  for (const ShardDescriptor& source : sources) {
+    const auto on_ended = [on_reply, cancelled_sources, shard = source.id](const Result<DescribeShardReply>& reply) {
+      if (!reply) return on_reply(reply.error());
+      if (const std::optional<ShardEnd>& end = reply->description.end; end && end->successors.empty())
+        cancelled_sources->insert(shard);
+      on_reply(ControlReply{reply->rejection});
+    };
+    context_.session.call_leader(source.partition, EndShardRequest{source.partition, source.id}, kStepTimeout,
+                                 on_ended);
+  }
 }
 
 void StoryOperation::run_handoffs() {

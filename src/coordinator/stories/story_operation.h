@@ -13,8 +13,8 @@ namespace storylog {
 // idempotent and ends with a compare-and-swap, so several coordinators may do this at once, and any may stop.
 //
 // Invariants:
-// - The record states an intent before any keeper acts on it, and an intent is never withdrawn. So all coordinators
-//   send the same requests, and a delayed one does no harm.
+// - The record states an intent before any keeper acts on it, and an intent is withdrawn only after a deletion
+//   has ended its source. So all coordinators send the same requests, and a delayed one does no harm.
 // - The state and `expired_through` only advance, and until the deletion the shards cover every hash once. So each
 //   operation id has exactly one shard that decides whether it is a duplicate.
 // - The registry has the creation before any shard opens, and the tombstone only after all have ended, above all of
@@ -35,6 +35,7 @@ class StoryOperation {
 
   void create_shards(Timestamp created_at);
   void plan_handoffs();
+  void cancel_handoffs();
   void run_handoffs();
   void end_shards();
   void register_tombstone();

@@ -34,9 +34,7 @@ const IndexSpaceNotice& IndexGrowthLimiter::find_fullest_member() const {
       ->second.notice;
 }
 
-size_t IndexGrowthLimiter::admit_events(std::string_view story_path, size_t event_count) {
-  if (is_registry_path(story_path)) return event_count;
-  const std::string_view chronicle = get_chronicle_name(story_path);
+uint64_t IndexGrowthLimiter::compute_remaining_bytes(std::string_view chronicle) const {
   const IndexSpaceNotice& member = find_fullest_member();
   uint64_t free_bytes = member.free_bytes;
   uint64_t added_bytes = 0;
@@ -47,11 +45,29 @@ size_t IndexGrowthLimiter::admit_events(std::string_view story_path, size_t even
   }
   const uint64_t reserved_bytes = std::min(free_bytes, member.reserved_bytes);
   const uint64_t allowed_bytes = std::max((free_bytes - reserved_bytes) / 4 + reserved_bytes / 64, kMinAllowedBytes);
-  const size_t admitted_count = std::min(event_count, compute_free_amount(allowed_bytes, added_bytes) / kBytesPerEvent);
+  return compute_free_amount(allowed_bytes, added_bytes);
+}
+
+void IndexGrowthLimiter::add_growth(std::string_view chronicle, uint64_t size_bytes) {
+  intervals_[0].chronicle_bytes[std::string(chronicle)] += size_bytes;
+  intervals_[0].total_bytes += size_bytes;
+}
+
+size_t IndexGrowthLimiter::admit_events(std::string_view story_path, size_t event_count) {
+  if (is_registry_path(story_path)) return event_count;
+  const std::string_view chronicle = get_chronicle_name(story_path);
+  const size_t admitted_count = std::min(event_count, compute_remaining_bytes(chronicle) / kBytesPerEvent);
   if (admitted_count < event_count) STORYLOG_COVER("keeper.index_growth_limited");
-  intervals_[0].chronicle_bytes[std::string(chronicle)] += admitted_count * kBytesPerEvent;
-  intervals_[0].total_bytes += admitted_count * kBytesPerEvent;
+  add_growth(chronicle, admitted_count * kBytesPerEvent);
   return admitted_count;
+}
+
+bool IndexGrowthLimiter::admit_ids(std::string_view story_path, size_t id_count) {
+  if (is_registry_path(story_path)) return true;
+  const std::string_view chronicle = get_chronicle_name(story_path);
+  if (compute_remaining_bytes(chronicle) == 0) return false;
+  add_growth(chronicle, id_count * IdTable::kBytesPerEntry);
+  return true;
 }
 
 std::string IndexGrowthLimiter::describe_limit(std::string_view story_path) const {

@@ -23,6 +23,9 @@ class IndexGrowthLimiter {
   bool is_active() const { return !members_.empty(); }
   // Returns how many of `event_count` new events the story may store now, and counts them. Requires is_active().
   size_t admit_events(std::string_view story_path, size_t event_count);
+  // Returns whether the story may import a batch of ids now, and if so counts it. A batch is not divided, so it may
+  // exceed what the chronicle has left. Requires is_active().
+  bool admit_ids(std::string_view story_path, size_t id_count);
   // Explains why the other events must wait. Requires is_active().
   std::string describe_limit(std::string_view story_path) const;
 
@@ -37,6 +40,8 @@ class IndexGrowthLimiter {
   };
 
   const IndexSpaceNotice& find_fullest_member() const;
+  uint64_t compute_remaining_bytes(std::string_view chronicle) const;
+  void add_growth(std::string_view chronicle, uint64_t size_bytes);
 
   std::map<std::string, Member> members_;
   std::array<Growth, 2> intervals_;  // The current one and the previous one, which the notices may not reflect yet.

@@ -12,6 +12,8 @@ namespace {
 
 using Holdings = boost::unordered_flat_map<std::string_view, uint64_t>;
 
+constexpr Duration kMinRetainingWindow = 1min;
+
 Holdings measure_story_holdings(Resource resource, std::span<const PartitionState* const> partitions) {
   Holdings stories;
   boost::unordered_flat_set<const IdTable*> counted_tables;
@@ -31,7 +33,6 @@ Holdings measure_story_holdings(Resource resource, std::span<const PartitionStat
 // The log is deleted only from its start, so a story with a long window also holds the published events of others.
 void add_retained_log(uint64_t wal_bytes, std::span<const PartitionState* const> partitions, Holdings& stories,
                       Holdings& chronicles) {
-  constexpr Duration kMinRetainingWindow = 1min;
   uint64_t published_bytes = wal_bytes;
   for (const auto& [name, held_bytes] : chronicles) published_bytes -= std::min(published_bytes, held_bytes);
   boost::unordered_flat_set<std::string_view> charged_sources;
@@ -46,13 +47,35 @@ void add_retained_log(uint64_t wal_bytes, std::span<const PartitionState* const>
   }
 }
 
-// Three chronicles at their shares leave only 1/27 of a resource. The last sixteenth of the index is therefore reserved
-// for small holders: each may hold 1/32 of what is free.
-bool exceeds_index_reserve_share(const ResourceUsage& usage, uint64_t held_bytes) {
+// Returns the stories whose events stay on the keeper for long, for a window or a lag of the mergers, and their
+// chronicles.
+boost::unordered_flat_set<std::string_view> list_accumulating_holders(
+    std::span<const PartitionState* const> partitions) {
+  boost::unordered_flat_set<std::string_view> holders;
+  const HashedFilter no_filter{EventFilter()};
+  for (const PartitionState* partition : partitions) {
+    const Timestamp old_event_end = partition->get_clock() - kMinRetainingWindow;
+    for (const ShardId shard_id : partition->get_unpublished_shards()) {
+      const StoredShard& shard = *partition->find_shard(shard_id);
+      const StoryDescriptor& story = shard.record.story;
+      const StoryPosition trim_position{shard.record.trimmed_through};
+      if (story.get_open_duration() >= kMinRetainingWindow ||
+          shard.index.find_first_match({trim_position, old_event_end, no_filter}))
+        holders.insert({story.path, get_chronicle_name(story.path)});
+    }
+  }
+  return holders;
+}
+
+// Three chronicles at their shares leave only 1/27 of a resource. Its last sixteenth is therefore reserved for small
+// holders: each may hold 1/32 of what is free.
+bool is_in_reserve(const ResourceUsage& usage) {
+  return usage.free_bytes < compute_small_holder_reserve(usage.used_bytes + usage.free_bytes);
+}
+
+bool exceeds_reserve_share(const ResourceUsage& usage, uint64_t held_bytes) {
   constexpr uint64_t kMinShareBytes = kKiB;
-  return usage.resource == Resource::kIndexMemory &&
-         usage.free_bytes < compute_index_reserve(usage.used_bytes + usage.free_bytes) &&
-         held_bytes > std::max(usage.free_bytes / 32, kMinShareBytes);
+  return is_in_reserve(usage) && held_bytes > std::max(usage.free_bytes / 32, kMinShareBytes);
 }
 
 }  // namespace
@@ -63,11 +86,16 @@ std::map<std::string, std::string> find_excess_holders(const ResourceUsage& usag
   std::map<std::string, std::string> causes;
   if (usage.used_bytes < usage.min_refused_bytes || !exceeds_story_share(usage.used_bytes, usage.free_bytes))
     return causes;
+  // Other programs can keep a disk in its reserve for good, and events that the mergers soon take do not fill it.
+  boost::unordered_flat_set<std::string_view> accumulating_holders;
+  if (usage.resource == Resource::kDisk && is_in_reserve(usage))
+    accumulating_holders = list_accumulating_holders(partitions);
   const auto add_causes = [&](std::string_view kind, const Holdings& holdings, auto exceeds_share) {
     for (const auto& [name, measured_bytes] : holdings) {
       const uint64_t held_bytes = std::min(measured_bytes, usage.used_bytes);  // The log may be compressed.
       const bool is_above_share = held_bytes >= usage.min_refused_bytes && exceeds_share(held_bytes, usage.free_bytes);
-      if (!is_above_share && !exceeds_index_reserve_share(usage, held_bytes)) continue;
+      const bool has_reserve_share = usage.resource == Resource::kIndexMemory || accumulating_holders.contains(name);
+      if (!is_above_share && !(has_reserve_share && exceeds_reserve_share(usage, held_bytes))) continue;
       causes.emplace(
           name,
           fmt::format("{} {:?} exceeds its share of {} on {}: its unpublished events retain {} bytes, and {} are free",

@@ -22,9 +22,8 @@ struct ResourceUsage {
   uint64_t min_refused_bytes = 0;
 };
 
-// Returns the last part of the index memory, which only small holders may use. An index of a few MiB has none: it is
-// too small for any traffic, so its keeper leaves instead.
-constexpr uint64_t compute_index_reserve(uint64_t limit_bytes) { return limit_bytes < 4 * kMiB ? 0 : limit_bytes / 16; }
+// Returns the last part of a resource, which only small holders may use.
+constexpr uint64_t compute_small_holder_reserve(uint64_t limit_bytes) { return limit_bytes / 16; }
 
 // Returns why each is refused, by its name or path. Takes constant time while more is free than used.
 std::map<std::string, std::string> find_excess_holders(const ResourceUsage& usage,

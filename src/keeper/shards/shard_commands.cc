@@ -219,6 +219,12 @@ Result<ControlReply> ShardCommands::execute_request(const HandOffShardRequest& r
   return ControlReply();
 }
 
+std::string ShardCommands::admit_ids(std::string_view story_path, size_t id_count) {
+  if (const std::string* cause = partition_.back_pressure.find_cause(story_path)) return *cause;
+  IndexGrowthLimiter& limiter = partition_.index_growth;
+  return !limiter.is_active() || limiter.admit_ids(story_path, id_count) ? "" : limiter.describe_limit(story_path);
+}
+
 void ShardCommands::import_ids(const std::vector<IdEntry>& entries, const StoredShard& shard, ShardRecord& record) {
   const IdTable& table = shard.ids->get_table();
   for (const IdEntry& entry : entries) table.prefetch_bucket(entry.record.fingerprint);
@@ -250,17 +256,17 @@ void ShardCommands::import_registration(RegisteredIds ids, const StoredShard& sh
 Result<TransferShardReply> ShardCommands::execute_request(const TransferShardRequest& request) {
   if (auto rejection = check_repaired()) return TransferShardReply{std::move(rejection)};
   if (auto valid = validate_new_shard(request.story, request.shard); !valid) return valid.error();
-  if (auto valid = validate_count("ids", request.ids.size() / kIdEntryBytes, kMaxTransferredIdCount); !valid) {
-    return valid.error();
-  }
   const Result<std::vector<IdEntry>> entries = parse_id_entries(request.ids);
   if (!entries) return entries.error();
+  size_t id_count = entries->size();
   std::vector<RegisteredIds> registrations;
   for (const std::string& body : request.registrations) {
     Result<RegisteredIds> ids = parse_registration(body);
     if (!ids) return Error{ErrorCode::kInvalidArgument, ids.error().message};
+    id_count += ids->fingerprints.size();
     registrations.push_back(std::move(*ids));
   }
+  if (auto valid = validate_count("ids", id_count, kMaxTransferredIdCount); !valid) return valid.error();
 
   ShardRecord record{request.story, request.shard};
   if (const ShardRecord* existing_record = proposer_.find_shard(request.shard.id)) {
@@ -279,6 +285,8 @@ Result<TransferShardReply> ShardCommands::execute_request(const TransferShardReq
   const StoredShard* shard = partition_.state.find_shard(request.shard.id);
   if (!entries->empty() || !registrations.empty()) {
     if (shard == nullptr) return TransferShardReply{make_not_open_rejection(request.shard.id)};
+    if (std::string cause = request.is_deferrable ? admit_ids(record.story.path, id_count) : ""; !cause.empty())
+      return TransferShardReply{.deferral_cause = std::move(cause)};
     import_ids(*entries, *shard, record);
     for (RegisteredIds& ids : registrations) import_registration(std::move(ids), *shard, record);
   }

@@ -40,6 +40,8 @@ class ShardCommands {
   // Returns nullopt if `source` can be given `successors`, or already has them.
   std::optional<Rejection> check_source(const ShardRecord& source,
                                         const std::vector<ShardDescriptor>& successors) const;
+  // Returns why the story has no room for `id_count` more ids now, or an empty string.
+  std::string admit_ids(std::string_view story_path, size_t id_count);
   void import_ids(const std::vector<IdEntry>& entries, const StoredShard& shard, ShardRecord& record);
   void import_registration(RegisteredIds ids, const StoredShard& shard, ShardRecord& record);
   void trim_shard(ShardId shard, const StoryWatermark& watermark);

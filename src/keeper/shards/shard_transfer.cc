@@ -14,6 +14,7 @@ constexpr size_t kCatchUpFactor = 4;
 constexpr Duration kRequestTimeout = 1s;
 constexpr Duration kPrefetchInterval = 20ms;
 constexpr Duration kRetryDelay = 20ms;
+constexpr Duration kMaxDeferralDelay = 1s;
 
 }  // namespace
 
@@ -76,7 +77,8 @@ void ShardTransfer::send_request() {
   TransferShardRequest request{.story = source.record.story,
                                .shard = successor_,
                                .deadline = partition_.state.get_clock() + kShardOpenTimeout,
-                               .is_first = !is_successor_created_};
+                               .is_first = !is_successor_created_,
+                               .is_deferrable = is_prefetching_ && source.record.is_open()};
   Progress progress{.next_sequence = collect_ids(*source.ids, request)};
   request.skipped_ids_through = skipped_ids_through_;
   if (progress.next_sequence == source.ids->get_committed_end_sequence()) {
@@ -102,6 +104,8 @@ void ShardTransfer::stop_prefetching() {
 
 void ShardTransfer::handle_success(const Progress& progress, const TransferShardReply& reply) {
   STORYLOG_CHECK(progress.next_sequence >= next_sequence_ && !is_successor_open_, "shard={}", successor_.id);
+  if (!reply.deferral_cause.empty()) return handle_deferral(reply.deferral_cause);
+  deferral_delay_ = {};
   is_successor_created_ = true;
   next_sequence_ = progress.next_sequence;
   prefetched_through_ = progress.prefetched_through;
@@ -113,6 +117,17 @@ void ShardTransfer::handle_success(const Progress& progress, const TransferShard
     timer_->start(kPrefetchInterval, [this] { send_request(); });
   }
   on_progress_();
+}
+
+void ShardTransfer::handle_deferral(const std::string& cause) {
+  STORYLOG_COVER("keeper.transfer_deferred");
+  prefetched_through_.reset();
+  // The source has ended since the request was sent, so its appends wait for the remaining ids.
+  if (!is_prefetching_) return send_request();
+  if (deferral_delay_ == 0ns)
+    STORYLOG_LOG(kInfo, "transfer from shard={} to shard={} waits: {}", source_, successor_.id, cause);
+  deferral_delay_ = std::clamp(2 * deferral_delay_, kRetryDelay, kMaxDeferralDelay);
+  timer_->start(deferral_delay_, [this] { send_request(); });
 }
 
 void ShardTransfer::handle_failure(const Error& error) {

@@ -9,7 +9,8 @@
 namespace storylog::keeper {
 
 // Copies a source shard's committed ids to one successor in bounded id batches, keeps up with new ones, and opens the
-// successor once the source's end is committed. Retries until it succeeds or is destroyed.
+// successor once the source's end is committed. Retries until it succeeds or is destroyed. While the source is open,
+// the successor defers the ids of a story that has no room there, so a handoff can last until they are published.
 class ShardTransfer {
  public:
   // Runs `on_progress` after each successful request; it must not destroy the transfer.
@@ -37,6 +38,7 @@ class ShardTransfer {
   // Returns the sequence number of the first id that was not examined.
   uint64_t collect_ids(const StoryIds& ids, TransferShardRequest& request);
   void handle_success(const Progress& progress, const TransferShardReply& reply);
+  void handle_deferral(const std::string& cause);
   void handle_failure(const Error& error);
 
   PartitionContext& partition_;
@@ -50,6 +52,7 @@ class ShardTransfer {
   uint64_t next_sequence_ = 0;
   uint64_t last_committed_end_;  // The end of the source's committed ids at the previous request.
   std::optional<Timestamp> prefetched_through_;
+  Duration deferral_delay_{};  // Zero unless the last reply was a deferral.
   bool is_prefetching_ = true;
   bool is_successor_loading_filters_ = false;
   bool is_successor_open_ = false;
