@@ -166,6 +166,10 @@ TEST_F(LeaseCheckerTest, DetectsRestartOfALeaseThatNoRenewalExplains) {
   const std::vector<std::function<void()>> changes = {[&] { call.generation = 1; },
                                                       [&] { call.call_time = Timestamp(5min); },
                                                       [&] {
+                                                        call.return_time = call.call_time + 1s;
+                                                        call.has_unanswered_attempt = false;
+                                                      },
+                                                      [&] {
                                                         call.timeout = 1s;
                                                         call.call_time = Timestamp(1min);
                                                       }};

@@ -200,7 +200,10 @@ void ClaimCall::fail_claim(Error error) {
 }
 
 void ClaimCall::finish_claim(ClaimResult result) {
-  if (call_) leader_count_ = std::exchange(call_, nullptr)->get_leader_count();
+  if (call_) {
+    has_unanswered_attempt_ = call_->get_unrejected_count() > (reply_ ? 1 : 0);
+    leader_count_ = std::exchange(call_, nullptr)->get_leader_count();
+  }
   std::exchange(callback_, {})(std::move(result));
 }
 

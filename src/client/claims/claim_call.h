@@ -43,6 +43,8 @@ class ClaimCall {
   const std::optional<ChangeClaimReply>& get_reply() const { return reply_; }
   // For the callback: how many leaders it has asked. Each may have stored a renewal or a pending take.
   size_t get_leader_count() const { return leader_count_; }
+  // For the callback: whether an attempt is unanswered, so that a leader may still receive it.
+  bool has_unanswered_attempt() const { return has_unanswered_attempt_; }
 
  private:
   void start_call();
@@ -71,6 +73,7 @@ class ClaimCall {
   std::unique_ptr<client::IdOwnerCall> call_;
   std::optional<ChangeClaimReply> reply_;
   size_t leader_count_ = 0;
+  bool has_unanswered_attempt_ = false;
   Claim claim_;
   std::unique_ptr<ClaimListing> listing_;
   client::PayloadReader payloads_;

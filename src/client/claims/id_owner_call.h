@@ -54,7 +54,9 @@ class IdOwnerCall {
   // The call has failed because the story does not exist: with kDataLoss if a recovery may have lost it, and otherwise
   // with kNotFound.
   bool is_story_missing() const { return is_story_missing_; }
-  bool has_unanswered_attempt() const { return superseded_count_ + unanswered_count_ > 0; }
+  bool has_unanswered_attempt() const { return get_unrejected_count() > 0; }
+  // Returns how many attempts are unanswered, plus one if an attempt has yielded the result.
+  size_t get_unrejected_count() const { return superseded_count_ + unanswered_count_; }
   // Returns how many attempts to earlier shards or epochs are unanswered.
   size_t get_superseded_count() const { return superseded_count_; }
   // Returns to how many pairs of a shard and an epoch it has sent attempts.

@@ -102,7 +102,8 @@ struct LeaseCall {
   std::optional<ClaimStatus> status;
   bool won = false;
   bool stale = false;
-  size_t leader_count = 1;                                             // See ClaimCall.
+  size_t leader_count = 1;  // See ClaimCall.
+  bool has_unanswered_attempt = true;
   Error error{ErrorCode::kOutcomeUnknown, "the call did not return"};  // Applies if there is no status.
 };
 

@@ -222,7 +222,8 @@ class LeaseChecker {
 };
 
 // Tells which checkpoints a delayed renewal explains. Each restarts the lease of that renewal's generation, of which
-// half has elapsed. It is stored during the call, or once for each leader that an attempt reaches later.
+// half has elapsed. It is stored during the call, or once for each leader that an unanswered attempt reaches
+// later.
 class LeaseRestartChecker {
  public:
   explicit LeaseRestartChecker(const History& history) : history_(history) {}
@@ -241,9 +242,9 @@ class LeaseRestartChecker {
       if (call.action != ClaimAction::kRenew || !is_claim_event(event, call) ||
           call.generation != content.claim_generation || event.timestamp < call.call_time - max_clock_error)
         continue;
-      if (event.timestamp <= call.call_time + call.timeout + max_clock_error) return true;
-      // A call that has succeeded may have had an earlier attempt too.
-      if (late_counts_[&call] < call.leader_count) late_call = &call;
+      const Timestamp end_time = call.has_unanswered_attempt ? call.call_time + call.timeout : call.return_time;
+      if (event.timestamp <= end_time + max_clock_error) return true;
+      if (call.has_unanswered_attempt && late_counts_[&call] < call.leader_count) late_call = &call;
     }
     if (late_call != nullptr) ++late_counts_[late_call];
     return late_call != nullptr;

@@ -79,7 +79,9 @@ void LeaseWorkload::start_operation(LeaseCall request, size_t renewal_count) {
   operations_[call.index] = std::make_shared<ClaimCall>(
       client_.session, claim_request,
       [this, &call, request = std::move(request), renewal_count](const ClaimResult& result) {
-        call.leader_count = std::static_pointer_cast<ClaimCall>(operations_.at(call.index))->get_leader_count();
+        const auto operation = std::static_pointer_cast<ClaimCall>(operations_.at(call.index));
+        call.leader_count = operation->get_leader_count();
+        call.has_unanswered_attempt = operation->has_unanswered_attempt();
         if (result) {
           call.status = *result;
           call.won = result->won;
