@@ -269,7 +269,13 @@ ProbeReply Replica::handle_probe(const ProbeRequest& request) {
   state_.key.adopt_version(request.version);
   const bool has_leader =
       failure_detector_.has_working_leader() || (reconfiguration_ && reconfiguration_->has_timely_claim());
-  return {state_.get_node_name(), state_.get_status(), has_leader, state_.key.get_version(), leader_ != nullptr};
+  const LogIndex missing_index = state_.store.find_first_missing();
+  return {.node_name = state_.get_node_name(),
+          .status = state_.get_status(),
+          .has_leader = has_leader,
+          .version = state_.key.get_version(),
+          .is_leader = leader_ != nullptr,
+          .stored_index = missing_index > state_.store.get_first_needed_index() ? missing_index - 1 : 0};
 }
 
 Result<FenceReply> Replica::handle_fence(const FenceRequest& request) {

@@ -95,8 +95,11 @@ struct ProbeReply {
   PartitionVersion version;
   bool is_leader = false;
   MachineId machine;
+  // The replica has every untrimmed entry through this index. After a start, `durable_index` reaches it only later.
+  LogIndex stored_index = 0;
 
-  STORYLOG_FIELDS((1, node_name), (2, status), (3, has_leader), (4, version), (5, is_leader), (6, machine))
+  STORYLOG_FIELDS((1, node_name), (2, status), (3, has_leader), (4, version), (5, is_leader), (6, machine),
+                  (7, stored_index))
 };
 
 // Serves as the pre-vote, and finds the incarnations for a new epoch.

@@ -324,6 +324,17 @@ void Reconfiguration::update_peer_disk_delay() {
   if (delay) state_.peer_disk_delay = *delay;
 }
 
+// A follower that was removed from the active epoch is not fenced, but may have the longest surviving log.
+bool Reconfiguration::must_wait_for_removed_follower() const {
+  const PartitionRecord& record = initial_version_.record;
+  if (!is_loss_accepted(record) || is_loss_assumed(record)) return false;
+  return std::ranges::any_of(probe_.get_peers(), [&](const PeerProbe::Peer& peer) {
+    const std::string& name = peer.node.name;
+    return !peer.reply && name != state_.get_node_name() && is_assignee(record, name) &&
+           find_member(get_active_epoch(record), name) == nullptr && !is_declared_lost(record, name);
+  });
+}
+
 void Reconfiguration::evaluate_probe() {
   update_peer_disk_delay();
   if (std::optional<std::string> cause = find_obsolescence_cause()) return cancel_attempt(std::move(*cause));
@@ -340,11 +351,12 @@ void Reconfiguration::evaluate_probe() {
     if (cause_ == ReconfigurationCause::kLeaderSuspected && confirms_leader(*reply, state_))
       return handle_confirmed_leader(*reply);
     // A standby keeps the entries that it copied for an abandoned epoch, although no recorded epoch names it.
+    const LogIndex stored_index = std::max(reply->stored_index, status.durable_index);
     const bool can_extend_salvage =
-        is_loss_accepted(initial_version_.record) && status.durable_index >= state_.store.find_first_missing();
+        is_loss_accepted(initial_version_.record) && stored_index >= state_.store.find_first_missing();
     if (can_extend_salvage || (can_catch_up && status.durable_index > state_.applied_index + kMaxCandidateLag)) {
       catch_up_.add_source(node);
-      state_.catch_up_index = std::max(state_.catch_up_index, status.durable_index);
+      state_.catch_up_index = std::max(state_.catch_up_index, can_extend_salvage ? stored_index : status.durable_index);
       return cancel_attempt("this keeper must catch up first");
     }
     grace_period = std::max(grace_period, status.link_delay);
@@ -363,7 +375,8 @@ void Reconfiguration::evaluate_probe() {
   const Candidate leader{{{self.name, self.address}, self.incarnation, self.disk}, get_machine_id(self)};
   epoch_.members = select_members(initial_version_.record, leader, available);
   omit_delayed_member();
-  const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable();
+  const bool can_proceed = epoch_.members.size() > 1 && expected_quorum.is_reached() && !may_be_unreachable() &&
+                           !must_wait_for_removed_follower();
   if (must_wait_for_address_test(can_proceed) && can_proceed) return;
   if (!probe_.is_finished() &&
       !(can_proceed && is_urgent(cause_) && context.get_monotonic_time() - step_start_time_ >= grace_period))

@@ -75,6 +75,7 @@ class Reconfiguration {
   bool is_own_probe_unanswered() const;
   // Returns whether this keeper may suspect the leader only because it is unable to receive requests.
   bool may_be_unreachable() const;
+  bool must_wait_for_removed_follower() const;
   // Returns whether this non-member still waits for a peer's claim, because it is exhausted or may be unreachable.
   bool must_defer_to_peers() const;
   // Asks a peer to connect to this keeper. Returns whether that has not succeeded, and another keeper may still claim.

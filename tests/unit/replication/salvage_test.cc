@@ -35,6 +35,31 @@ TEST_P(SalvageTest, KeepsTheEntriesOfAStandbyThatNoEpochNames) {
 
 INSTANTIATE_TEST_SUITE_P(EntryCounts, SalvageTest, testing::Values(20, 400));
 
+using RemovedFollowerSalvageTest = PartitionFixture;
+
+TEST_F(RemovedFollowerSalvageTest, WaitsForAFollowerThatWasRemovedFromTheFirstEpoch) {
+  constexpr LogIndex kLastIndex = 20;
+  ASSERT_TRUE(simulator_.run_until([&] { return get_keeper(2).get_applied_index() > kLastIndex + 5; }, 10min));
+  get_machine(2).kill_processes();
+  ASSERT_TRUE(simulator_.run_until([&] { return get_active_epoch(get_record()).members.size() == 2; }, 10s));
+  PartitionRecord record = get_record();
+  ASSERT_EQ(get_active_epoch(record).base_index, 0);
+  wipe_keeper(0);
+  wipe_keeper(1);
+  record.accepted_loss_epoch = get_active_epoch(record).number;
+  write_record(record);
+  start_keeper(0);
+  start_keeper(1);
+  simulator_.run_for(10s);
+  start_keeper(2);
+
+  ASSERT_TRUE(simulator_.run_until([&] { return get_record().unrepaired_epoch != Epoch(); }, 30s));
+  simulator_.run_for(5s);
+  EXPECT_EQ(std::ranges::count(applied_log_, applied_log_.at(kLastIndex).content.payload.view(),
+                               [](const auto& entry) { return entry.second.content.payload.view(); }),
+            2);
+}
+
 using SalvagedReadTest = PartitionFixture;
 
 // The indexes of the copy exceed every barrier index of the lost log, although it lacks acknowledged entries.
