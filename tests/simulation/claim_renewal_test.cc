@@ -1,6 +1,7 @@
 // A lease does not elapse while its renewals wait or are refused, and no change of the retention ends it.
 #include <gtest/gtest-spi.h>
 
+#include "core/coverage.h"
 #include "runtime/periodic_timer.h"
 #include "simulation/claim_leader_fixture.h"
 
@@ -160,6 +161,44 @@ TEST_F(ClaimRenewalTest, OnlyADeadOwnersLeaseExpiresWithSlowDisks) {
   }
 }
 
+TEST_F(ClaimRenewalTest, OwnerThatRenewsAThirdOfItsLeaseAfterEachReplyKeepsItWhileDisksSlowDown) {
+  static constexpr Duration kLease = 3900ms;
+  create_story();
+  int renewal_count = 0;
+  std::function<void(const std::string&)> renew_lease = [&](const std::string& claim_id) {
+    start_attempt(complete_request({.action = kRenew, .claim_id = claim_id}, 1min),
+                  [&, claim_id](const Result<ChangeClaimReply>& reply) {
+                    ASSERT_TRUE(reply) << reply.error().message;
+                    ASSERT_THAT(*reply, HasVerdict(kApplied)) << claim_id;
+                    ++renewal_count;
+                    session.schedule_task(kLease / 3, [&, claim_id] { renew_lease(claim_id); });
+                  });
+  };
+  const std::array<std::string, 4> claim_ids = {"a", "b", "c", "d"};
+  for (const std::string& claim_id : claim_ids) {
+    ASSERT_THAT(run_call({.claim_id = claim_id, .lease = kLease}), HasVerdict(kApplied));
+    renew_lease(claim_id);
+    simulator.run_for(500ms);
+  }
+  const PeriodicTimer rival_timer(session.get_runtime(), 100ms, [&] {
+    for (const std::string& claim_id : claim_ids) start_call({.claim_id = claim_id, .owner = "second"}, 30s);
+  });
+  const auto set_disk_latency = [this](DurationRange latency) {
+    for (const NodeEndpoint& keeper : get_route().keepers)
+      cluster.get_host(keeper.name).machine.get_disk().get_faults().job_latency = latency;
+  };
+  for (Duration latency = 100ms; latency <= 2500ms && !HasFailure(); latency += 100ms) {
+    set_disk_latency({latency, latency});
+    simulator.run_for(2s);
+  }
+  // The commit lag then falls just after some replies.
+  for (int count = 0; count < 20 && !HasFailure(); ++count) {
+    set_disk_latency(count % 2 == 0 ? DurationRange{100ms, 2500ms} : DurationRange{2500ms, 2500ms});
+    simulator.run_for(7s);
+  }
+  EXPECT_GT(renewal_count, 60);
+}
+
 // The live owner keeps its lease. See journal/bugs/lease-runs-while-renewal-waits.md.
 TEST_F(ClaimRenewalTest, KnownIssueADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart) {
   create_story();
@@ -260,6 +299,33 @@ TEST_F(ClaimRenewalTest, RevocationsOfOneTakeSpanSeveralEntries) {
   ASSERT_THAT(run_call({.lease = 1min, .pool = make_name(0), .pool_limit = 2}), HasVerdict(kApplied));
   EXPECT_THAT(run_call({.action = kRenew, .claim_id = make_name(0)}), HasClaimError(ErrorCode::kLeaseLost));
   EXPECT_THAT(run_call({.action = kRenew, .claim_id = make_name(kMemberCount - 1)}), HasVerdict(kApplied));
+}
+
+TEST_F(ClaimRenewalTest, PendingTakesShareABudgetOfReads) {
+  constexpr int kTakeCount = 400;
+  create_story({.acceptance_window = 10s});
+  const auto count_reads = [] { return get_coverage_counts().at("keeper.condition_checked"); };
+  const uint64_t initial_count = count_reads();
+  int won_count = 0;
+  int stale_count = 0;
+  simulator.run_for(1s);
+  const Timestamp unchanged_since = simulator.get_time() - 100ms;
+  for (int index = 0; index < kTakeCount; ++index, simulator.run_for(1ms)) {
+    const ChangeClaimRequest take{.claim_id = std::to_string(index),
+                                  .lease = 1min,
+                                  .unchanged_since = unchanged_since,
+                                  .unchanged_kinds = {index % 2 == 0 ? "result" : "other"}};
+    start_attempt(complete_request(take, 1min), [&](const Result<ChangeClaimReply>& reply) {
+      won_count += reply->verdict == kApplied ? 1 : 0;
+      stale_count += reply->verdict == kStale ? 1 : 0;
+    });
+  }
+  simulator.run_for(9s);
+  append_event({.kind = "result", .timestamp = unchanged_since});
+  simulator.run_for(2s);
+  EXPECT_EQ(won_count, kTakeCount / 2);
+  EXPECT_EQ(stale_count, kTakeCount / 2);
+  EXPECT_LT(count_reads() - initial_count, 2 * kTakeCount + 1200);
 }
 
 TEST_F(ClaimRenewalTest, LargeListingsArePacedAndDelayNoCall) {

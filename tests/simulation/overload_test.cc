@@ -7,6 +7,7 @@
 #include "client/claims/claim_call.h"
 #include "client/write/story_writer.h"
 #include "metadata/keys.h"
+#include "runtime/periodic_timer.h"
 #include "schema/keeper_control_messages.h"
 #include "schema/protocol/admin_messages.h"
 #include "schema/quota_messages.h"
@@ -152,6 +153,24 @@ TEST_F(SaturatedClusterTest, ClaimCallsGetAShareOfARateQuotaBesideAThrottledWrit
   }
   simulator_.run_for(5s);
   EXPECT_EQ(won_count, kStoryCount);
+}
+
+TEST_F(SaturatedClusterTest, TakesThatLoseLeaveARateQuotaToTheWriters) {
+  call_coordinator(CreateStoryRequest{"c/hot"});
+  call_coordinator(SetQuotaRequest{"c", {.events_per_second = 100}});
+  std::list<ClaimCall> calls;
+  const PeriodicTimer take_timer(session_.get_runtime(), 5ms, [&] {
+    calls.emplace_back(session_, ClaimRequest{"c/hot", {"job", std::to_string(calls.size())}},
+                       [](const ClaimResult&) {});
+  });
+  simulator_.run_for(5s);
+  int stored_count = 0;
+  StoryWriter writer(session_, "c/hot", {});
+  for (int second = 0; second < 10; ++second, simulator_.run_for(1s)) {
+    for (int count = 0; count < 40; ++count)
+      writer.append_event({}, [&](const AppendResult& result) { stored_count += result ? 1 : 0; });
+  }
+  EXPECT_EQ(stored_count, 400);
 }
 
 TEST_F(SaturatedClusterTest, HoldsARateQuotaAgainstOneLargeBatch) {

@@ -18,6 +18,8 @@ class ChronicleLimiter {
 
   // Takes tokens for the events, or returns a rejection. A request that exceeds the bucket leaves a negative balance.
   std::optional<Rejection> admit_events(size_t event_count, MonotonicTime now);
+  // Returns the token of an admitted event that was not stored.
+  void refund_event() { token_count_ = std::min(token_count_ + 1, allowance_.events_per_second); }
   // Returns the events that the bucket holds. A larger request would delay all others for as long as it takes to repay.
   size_t get_max_event_count() const { return std::max<size_t>(static_cast<size_t>(allowance_.events_per_second), 1); }
   Rejection make_rejection(Duration retry_delay) const;

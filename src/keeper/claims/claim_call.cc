@@ -13,6 +13,15 @@ constexpr Duration kMinTimeoutForCommitDelay = 2s;
 constexpr Duration kMinClockDelay = 50us;
 // A matching event makes a take stale at any time before its range closes.
 constexpr Duration kConditionPollInterval = 250ms;
+// Each poll reads the whole open range, so a keeper's pending takes share one in this interval.
+constexpr Duration kSharedPollInterval = 10ms;
+constexpr Duration kMaxOverduePollInterval = 1s;
+constexpr Duration kCloseTimeout = 500ms;
+
+std::string describe_pending_take(Timestamp take_timestamp, const StoryDescriptor& story) {
+  return fmt::format("it has a take with unchanged_since whose range closes at {}",
+                     take_timestamp + story.get_open_duration());
+}
 
 Error make_conflict_error(const std::string& operation_id, std::string_view description) {
   return make_error(ErrorCode::kOperationIdConflict, "operation_id {:?} belongs to an event {} that is not a claim",
@@ -24,7 +33,10 @@ Error make_conflict_error(const std::string& operation_id, std::string_view desc
 ClaimCall::ClaimCall(const ClaimLeader& leader, ClaimStore& store, ChangeClaimRequest request, Task on_progress)
     : leader_(leader), store_(store), request_(std::move(request)), on_progress_(std::move(on_progress)) {}
 
-ClaimCall::~ClaimCall() { cancel_pending_take(); }
+ClaimCall::~ClaimCall() {
+  cancel_pending_take();
+  if (is_counted_as_pending_) --leader_.partition.keeper.claims.pending_take_count;
+}
 
 std::optional<ChangeClaimReply> ClaimCall::advance_call() {
   if (reply_ || is_waiting_) return std::move(reply_);
@@ -315,9 +327,10 @@ void ClaimCall::check_condition() {
   if (stage_ == Stage::kPending) {
     condition.take_timestamp = pending_record_.taken_at;
     condition.take_id = pending_event_id_;
+    // A read that waits is a subscription, which examines every new event.
+    if (get_close_delay() <= kConditionPollInterval) condition.close_timeout = kCloseTimeout;
   }
-  start_wait(fmt::format("it has a take with unchanged_since whose range closes at {}",
-                         condition.take_timestamp.value_or(now) + story.get_open_duration()));
+  start_wait(describe_pending_take(condition.take_timestamp.value_or(now), story));
   const auto on_outcome = [this](const Result<ConditionCheck::Outcome>& outcome) {
     if (!store_.is_open()) return;
     outcome ? handle_condition(*outcome) : end_wait(outcome.error());
@@ -346,6 +359,20 @@ bool ClaimCall::require_layout() {
   return false;
 }
 
+Duration ClaimCall::get_close_delay() const {
+  return pending_record_.taken_at + store_.get_shard().record.story.get_open_duration() -
+         leader_.partition.log.advance_clock();
+}
+
+void ClaimCall::schedule_condition_check() {
+  const auto pending_count = static_cast<int64_t>(leader_.partition.keeper.claims.pending_take_count);
+  const Duration interval = std::max(kConditionPollInterval, kSharedPollInterval * pending_count);
+  const Duration close_delay = get_close_delay();
+  wait_to_retry(
+      {ErrorCode::kUnavailable, describe_pending_take(pending_record_.taken_at, store_.get_shard().record.story)},
+      std::min(interval, close_delay > 0ns ? close_delay : kMaxOverduePollInterval));
+}
+
 void ClaimCall::handle_condition(const ConditionCheck::Outcome& outcome) {
   unchanged_through_ = std::max(unchanged_through_, outcome.unchanged_through);
   const Duration remaining_time = request_.deadline - leader_.partition.log.advance_clock();
@@ -353,7 +380,7 @@ void ClaimCall::handle_condition(const ConditionCheck::Outcome& outcome) {
     cancel_pending_take();
     stage_ = Stage::kStale;
   } else if (stage_ == Stage::kPending) {
-    if (!outcome.is_final) return wait_to_retry(wait_cause_, kConditionPollInterval);
+    if (!outcome.is_final) return schedule_condition_check();
     stage_ = Stage::kConfirming;
   } else if (outcome.close_delay > remaining_time) {
     fail_call(make_error(ErrorCode::kUnavailable,
@@ -386,6 +413,7 @@ void ClaimCall::store_take() {
   const std::string operation_id = is_first ? request_.claim_id : writer.generate_id(time.partition_clock);
   const ClaimEvent take = make_take_event(request_, current, may_have_missed_take, operation_id, time);
   store_.store_event(take, operation_id, time.partition_clock);
+  has_stored_event_ = true;
   store_.checkpoint_oldest_entry();
   if (take.type == ClaimEventType::kTake) return finish_call(ClaimVerdict::kApplied);
   leader_.proposer.request_entry();
@@ -394,7 +422,8 @@ void ClaimCall::store_take() {
   pending_record_ = take.record;
   pending_event_id_ = operation_id;
   ids_.reset();
-  check_condition();
+  if (!std::exchange(is_counted_as_pending_, true)) ++leader_.partition.keeper.claims.pending_take_count;
+  get_close_delay() <= kConditionPollInterval ? check_condition() : schedule_condition_check();
 }
 
 bool ClaimCall::needs_release_id(const ClaimRecord& record) const {
@@ -430,6 +459,7 @@ void ClaimCall::store_update() {
                                    : gets_release_id ? format_release_id(current.id)
                                                      : writer.generate_id(time.partition_clock);
   store_.store_event(update, operation_id, time.partition_clock);
+  has_stored_event_ = true;
   store_.checkpoint_oldest_entry();
   finish_call(ClaimVerdict::kApplied);
 }

@@ -25,6 +25,7 @@ class ClaimCall {
   // if the call waits.
   std::optional<ChangeClaimReply> advance_call();
   const ChangeClaimRequest& get_request() const { return request_; }
+  bool has_stored_event() const { return has_stored_event_; }
   const Error& get_wait_cause() const { return wait_cause_; }
   // Returns the reply of a call that was still waiting for `cause` at its deadline.
   ChangeClaimReply make_timeout_reply(const Error& cause) const;
@@ -68,6 +69,9 @@ class ClaimCall {
   // Finds all shards of the story, from the keepers if no coordinator answers.
   bool require_layout();
   void check_condition();
+  // Returns the time until the range of the pending take is expected to close. It is negative afterwards.
+  Duration get_close_delay() const;
+  void schedule_condition_check();
   void handle_condition(const ConditionCheck::Outcome& outcome);
   void store_take();
   // Returns whether the call releases a claim that would look held after its eviction.
@@ -93,6 +97,8 @@ class ClaimCall {
   std::optional<ChangeClaimReply> reply_;
 
   uint64_t table_version_ = 0;
+  bool has_stored_event_ = false;
+  bool is_counted_as_pending_ = false;  // In ClaimContext::pending_take_count.
   bool has_requested_status_ = false;
   bool has_confirmed_clock_ = false;
   std::optional<Duration> retention_;          // If a coordinator has answered.

@@ -18,7 +18,8 @@ struct ClaimContext {
   CoordinatorProbe coordinator_probe;
   ClaimScheduler call_scheduler;     // For changes and small listings.
   ClaimScheduler listing_scheduler;  // For large listings, which leave most of the time to other work.
-  size_t table_bytes = 0;            // As of each partition's last maintenance.
+  size_t pending_take_count = 0;
+  size_t table_bytes = 0;  // As of each partition's last maintenance.
 };
 
 }  // namespace storylog::keeper

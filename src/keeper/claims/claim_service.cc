@@ -275,6 +275,10 @@ void ClaimService::finish_call(Story& story, CallList::iterator waiting, ChangeC
   for (const auto& responder : waiting->responders) leader_.proposer.reply_after_commit(responder, reply);
   waiting_calls_.erase({request.shard, request.nonce});
   get_usage(request).remove_amount(story.chronicle, estimate_call_bytes(request));
+  if (request.action != ClaimAction::kRenew && !waiting->call->has_stored_event()) {
+    const std::string& path = leader_.proposer.find_shard(request.shard)->story.path;
+    if (ChronicleLimiter* limiter = leader_.partition.keeper.quotas.find_limiter(path)) limiter->refund_event();
+  }
   answered_calls_.add_call(story.chronicle, request, std::move(reply));
   const auto queue = story.queues.find(request.claim_id);
   const bool is_renewal = request.action == ClaimAction::kRenew;

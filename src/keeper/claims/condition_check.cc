@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/coverage.h"
 #include "schema/claim_event.h"
 
 namespace storylog::keeper {
@@ -12,7 +13,7 @@ ReplayOptions make_replay_options(const ClaimCondition& condition) {
   if (condition.take_timestamp) {
     options.start = std::min(condition.start, *condition.take_timestamp);
     options.end = *condition.take_timestamp + 1ns;
-    options.wait = 500ms;
+    options.wait = condition.close_timeout;
   }
   return options;
 }
@@ -25,6 +26,7 @@ ConditionCheck::ConditionCheck(Session& session, const std::string& story_path, 
       callback_(std::move(callback)),
       reader_(session, std::vector{story_path}, make_replay_options(condition_)) {
   if (layout) reader_.set_layout(std::move(*layout));
+  STORYLOG_COVER("keeper.condition_checked");
   read_next_batch();
 }
 

@@ -14,6 +14,7 @@ struct ClaimCondition {
   // Of the stored take, at which the range ends.
   std::optional<Timestamp> take_timestamp;
   std::string take_id;
+  Duration close_timeout{};  // How long the read waits for that range to close.
 };
 
 // Reads once for an event that violates a take's condition. Destruction is allowed inside the callback.
@@ -26,7 +27,7 @@ class ConditionCheck {
     Duration close_delay{};       // From the end of the range until it is expected to be final.
   };
 
-  // Waits a short time for the range of a stored take to close. Without one, reads up to now. With `layout`, it
+  // Reads up to the stored take, or without one up to now. With `layout`, it
   // needs no coordinator.
   ConditionCheck(Session& session, const std::string& story_path, ClaimCondition condition, Callback<Outcome> callback,
                  std::optional<StoryLayout> layout = std::nullopt);
