@@ -63,7 +63,11 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
   server.register_handler<GetTimeRequest>(
       [this](const GetTimeRequest& request, const Responder<GetTimeReply>& responder) {
         const bool is_from_node = responder.get_rights() == nullptr;
-        if (is_from_node && request.cluster == cluster_) sampler_.offer_sources(request.known_sources);
+        if (is_from_node && request.cluster == cluster_ && !request.known_sources.empty()) {
+          sampler_.offer_sources(request.known_sources);
+          const TimeSourceAddress& sender = request.known_sources.front();
+          if (!is_synchronized_ && !sender.is_reference) waiting_peers_.insert(sender.address);
+        }
         GetTimeReply reply = make_time_reply();
         // A client learns the addresses of the silent coordinators too. A node must not take them for working sources.
         for (const Address& address : request.cluster ? std::vector<Address>() : sampler_.list_references()) {
@@ -308,6 +312,14 @@ std::vector<TimeSourceAddress> SynchronizedClock::list_silent_machine_nodes() co
   return nodes;
 }
 
+// A keeper or merger registers a new address only once it has the time.
+void SynchronizedClock::sample_silent_machines(std::vector<TimeSourceAddress> nodes) {
+  for (const Address& address : waiting_peers_) {
+    if (!sampler_.has_answered_at(address)) nodes.push_back({address});
+  }
+  sampler_.replace_random_peer(std::move(nodes));
+}
+
 std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime now) {
   blocked_start_lead_ = {};
   std::vector<ClockReading> readings = sampler_.list_readings(now, clock_.get_time(now));
@@ -342,7 +354,7 @@ std::optional<Timestamp> SynchronizedClock::select_cold_start_time(MonotonicTime
       blocked_start_cause_ =
           fmt::format("the wall clocks show a downtime of {}, but the nodes of machine {:?} do not answer",
                       wall_time - stop_time, registered_machines_.at(nodes.front().address));
-      sampler_.replace_random_peer(nodes);
+      sample_silent_machines(nodes);
       return std::nullopt;
     }
   }

@@ -72,6 +72,7 @@ class SynchronizedClock final : public ClusterClock {
   bool have_most_nodes_answered(Duration wait_duration) const;
   // Returns the registered nodes of the other machines from which no node has answered.
   std::vector<TimeSourceAddress> list_silent_machine_nodes() const;
+  void sample_silent_machines(std::vector<TimeSourceAddress> nodes);
   std::optional<Timestamp> select_cold_start_time(MonotonicTime now);
   void prepare_cold_start(MonotonicTime now);
   void adjust_clock(MonotonicTime now);
@@ -92,6 +93,7 @@ class SynchronizedClock final : public ClusterClock {
   std::map<Address, std::string> registered_names_;
   std::map<std::string, std::vector<std::string>> keeper_machines_;  // The registered keepers' names, by machine.
   std::map<Address, std::string> registered_machines_;
+  std::set<Address> waiting_peers_;  // They have asked for the time before this node had it, maybe from new addresses.
   std::unique_ptr<Timer> round_timer_;
   std::unique_ptr<Timer> discovery_timer_;
   Duration discovery_delay_;

@@ -35,6 +35,7 @@ class TimeSampler {
   // address of a node that answers at another one is no peer. `node_names` has the registered addresses.
   bool have_most_peers_answered(const std::map<Address, std::string>& node_names) const;
   bool has_answered(const std::string& node_name) const { return answered_names_.contains(node_name); }
+  bool has_answered_at(const Address& address) const { return machines_.contains(address); }
 
   // Samples every source once. Calls `on_complete` when all have answered or timed out. Rounds must not overlap.
   void sample_sources(Task on_complete);

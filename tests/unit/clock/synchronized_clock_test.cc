@@ -360,6 +360,17 @@ TEST_F(SynchronizedClockTest, KeepersRestartAfterAMonthAtNewAddresses) {
   EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == 4; }, 10s));
 }
 
+TEST_F(SynchronizedClockTest, ManyKeepersRestartAfterAMonthAtNewAddresses) {
+  std::vector<std::string> names = {"coordinator-0"};
+  for (int index = 0; index < 30; ++index) names.push_back(fmt::format("keeper-{}", index));
+  stop_all_nodes(0s);
+  start_nodes(names);
+  stop_all_nodes(30 * 24h);
+  keeper_port = ":2";
+  start_processes(names);
+  EXPECT_TRUE(simulator.run_until([&] { return synchronized_count == names.size(); }, 2min));
+}
+
 TEST_F(SynchronizedClockTest, MostMachinesRestartAfterALongWeekendWithoutTheOthers) {
   stop_all_nodes(95h);
   start_processes({"coordinator-0", "keeper-0", "keeper-1"});
