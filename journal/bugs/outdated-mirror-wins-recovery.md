@@ -14,4 +14,10 @@ backup's generation, so the cluster that it replaces can have a higher position.
 
 **Test.** `test_recovery_ignores_the_mirror_of_a_directory_that_missed_a_restore`.
 
-**Untried.** If the archive has no readable mirror of the restored cluster, the position still decides.
+## Without the archive's mirror
+
+**Found by** reading. If the archive had no readable mirror of the restored cluster, the position still decided.
+
+**Fix.** Of two mirrors with different restores, of which neither has the other's last recovery, the one with the later saved time wins. A restored cluster resumes above the time of the one that it replaces.
+
+**Test.** `BackupTest.MirrorOfARestoredClusterWinsOverAHigherPositionOfTheReplacedOne`.

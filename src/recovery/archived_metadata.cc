@@ -8,20 +8,13 @@
 namespace storylog {
 namespace {
 
-Timestamp get_saved_time(const MirrorObject& state) {
-  const auto entry = state.values.find(kSavedTimeKey);
-  if (entry == state.values.end()) return {};
-  const Result<SavedTimeRecord> record = deserialize_versioned<SavedTimeRecord>(entry->second);
-  return record ? record->time : Timestamp();
-}
-
 // A cluster that goes back to copies of its disks keeps its recovery id, and uses its revisions again at later times.
 // Within one history, each revision has one saved time, which never falls.
 Result<void> check_single_history(ObjectStore& store, const MirrorObject& newest) {
   Revision last_revision;
   Timestamp last_time;
   return visit_mirror_history(store, newest, [&](const MirrorObject& object) -> Result<void> {
-    const Timestamp time = get_saved_time(object);
+    const Timestamp time = get_mirrored_time(object);
     const Revision revision = object.position.revision;
     if (time == Timestamp()) return {};
     if (time < last_time || (revision == last_revision && time != last_time)) {
@@ -53,6 +46,13 @@ void prefetch_changes(ReadCacheStore& store) {
 
 }  // namespace
 
+Timestamp get_mirrored_time(const MirrorObject& state) {
+  const auto entry = state.values.find(kSavedTimeKey);
+  if (entry == state.values.end()) return {};
+  const Result<SavedTimeRecord> record = deserialize_versioned<SavedTimeRecord>(entry->second);
+  return record ? record->time : Timestamp();
+}
+
 bool has_unverified_history(const MirrorObject& mirror) {
   constexpr uint8_t kFirstVersionWithManifests = 4;
   // The first node of each release rewrites this record, whose first byte is the data version.
@@ -72,11 +72,11 @@ Result<void> check_unmixed(ObjectStore& store, const MirrorObject& newest) {
   const Result<std::vector<MirrorObject>> others = load_other_mirrors(store, newest);
   if (!others) return others.error();
   for (const MirrorObject& other : *others) {
-    if (get_saved_time(other) <= get_saved_time(newest)) continue;
+    if (get_mirrored_time(other) <= get_mirrored_time(newest)) continue;
     return make_error(ErrorCode::kDataLoss,
                       "the archive mixes two clusters: one that was restored (recovery={:016x}) and ran until {}, and "
                       "another (recovery={:016x}) that ran until {}",
-                      newest.recovery, get_saved_time(newest), other.recovery, get_saved_time(other));
+                      newest.recovery, get_mirrored_time(newest), other.recovery, get_mirrored_time(other));
   }
   return check_single_history(store, newest);
 }

@@ -4,6 +4,9 @@
 
 namespace storylog {
 
+// Returns the saved cluster time in `state`, or the epoch.
+Timestamp get_mirrored_time(const MirrorObject& state);
+
 // Returns whether a release without backup manifests wrote `mirror`. Its backups are the union of all copies into one
 // location, so nothing proves that their objects belong to one history of the cluster.
 bool has_unverified_history(const MirrorObject& mirror);

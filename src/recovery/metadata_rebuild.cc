@@ -35,7 +35,19 @@ bool has_reported(const RecoveryInput& input, std::string_view node_name) {
   return report != input.reports.end() && report->first.starts_with(prefix);
 }
 
-// Returns an empty record if `mirror` has no valid one.
+// A restore knows only the backup's recoveries, so the cluster that it replaced may have had a higher position. It had
+// an earlier time, though.
+bool is_newer_mirror(const MirrorObject& offered, const MirrorObject& current) {
+  const ClusterRecord first = decode_cluster_record(offered);
+  const ClusterRecord second = decode_cluster_record(current);
+  const auto descends_from = [](const ClusterRecord& later, const ClusterRecord& earlier) {
+    return earlier.recoveries.empty() || std::ranges::count(later.recoveries, earlier.recoveries.back()) > 0;
+  };
+  if (first.last_restore == second.last_restore || descends_from(first, second) || descends_from(second, first))
+    return offered.position > current.position;
+  return get_mirrored_time(offered) > get_mirrored_time(current);
+}
+
 class MetadataRebuild {
  public:
   explicit MetadataRebuild(RecoveryInput input)
@@ -445,9 +457,8 @@ ClusterRecord decode_cluster_record(const MirrorObject& mirror) {
 
 void RecoveryInput::offer_mirror(std::optional<MirrorObject> offered) {
   if (!offered) return;
-  // A restore knows only the backup's recoveries, so the cluster that it replaced may have had a higher position.
   if (archive_restore && std::ranges::count(decode_cluster_record(*offered).recoveries, archive_restore) == 0) return;
-  if (!mirror || mirror->position < offered->position) mirror = std::move(offered);
+  if (!mirror || is_newer_mirror(*offered, *mirror)) mirror = std::move(offered);
 }
 
 void RecoveryInput::offer_archive_mirror(std::optional<MirrorObject> offered) {

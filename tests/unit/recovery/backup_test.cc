@@ -655,6 +655,22 @@ TEST_F(BackupRestoreTest, BackupOfAClusterThatWasAheadNeedsTheTimeThatItReached)
   EXPECT_TRUE(try_restore(backup, {.replaces_archive = true}));
 }
 
+TEST_F(BackupTest, MirrorOfARestoredClusterWinsOverAHigherPositionOfTheReplacedOne) {
+  const auto make_mirror = [&](const ClusterRecord& cluster, int saved_seconds) {
+    image_.put_record(kClusterKey, cluster);
+    image_.put_record(kSavedTimeKey, SavedTimeRecord{make_time(saved_seconds)});
+    return MirrorObject{.position = {cluster.recoveries.size(), {10}}, .values = image_.get_values()};
+  };
+  const MirrorObject replaced = make_mirror({.id = {1}, .recoveries = {{5}, {6}}}, 100);
+  const MirrorObject restored = make_mirror({.id = {1}, .recoveries = {{7}}, .last_restore = {7}}, 200);
+  for (const auto& [first, second] : {std::pair(replaced, restored), std::pair(restored, replaced)}) {
+    RecoveryInput input;
+    input.offer_mirror(first);
+    input.offer_mirror(second);
+    EXPECT_EQ(input.mirror->position, restored.position);
+  }
+}
+
 TEST_F(BackupTest, ReplacedTimeSkipsAnUnreadableObjectButNotAnOutage) {
   const ClusterId cluster{1};
   store_snapshot({0, {1000}}, 5000);
