@@ -3,14 +3,20 @@
 #include <algorithm>
 
 #include "core/coverage.h"
+#include "core/filter_matcher.h"
 
 namespace storylog {
 namespace {
 
-bool is_exact_page(std::string_view records, const ReadShardRequest& request, const StoryPosition& next_position) {
+bool lies_in_page(const EventView& event, const ReadShardRequest& request, const StoryPosition& next_position) {
+  return !is_before(event, request.position) && is_before(event, next_position);
+}
+
+bool is_exact_page(std::string_view records, const ReadShardRequest& request, const StoryPosition& next_position,
+                   FilterMatcher& matcher) {
   std::optional<EventView> previous;
   for (const EventView event : EventRecords(records)) {
-    if (!belongs_to_page(event, request, next_position)) return false;
+    if (!lies_in_page(event, request, next_position) || !matcher.matches_event(event.kind, event.run_id)) return false;
     if (previous && (records.size() > request.max_bytes || is_before(event, *previous))) return false;
     previous = event;
   }
@@ -20,8 +26,7 @@ bool is_exact_page(std::string_view records, const ReadShardRequest& request, co
 }  // namespace
 
 bool belongs_to_page(const EventView& event, const ReadShardRequest& request, const StoryPosition& next_position) {
-  return !is_before(event, request.position) && is_before(event, next_position) &&
-         matches_filter(request.filter, event.kind, event.run_id);
+  return lies_in_page(event, request, next_position) && matches_filter(request.filter, event.kind, event.run_id);
 }
 
 void set_record_timestamps(char* records, std::span<const RecordLocation> locations) {
@@ -32,12 +37,14 @@ void set_record_timestamps(char* records, std::span<const RecordLocation> locati
 }
 
 SharedBytes refine_page(SharedBytes records, const ReadShardRequest& request, StoryPosition& next_position) {
-  if (is_exact_page(records.view(), request, next_position)) return records;
+  FilterMatcher matcher(request.filter);
+  if (is_exact_page(records.view(), request, next_position, matcher)) return records;
   STORYLOG_COVER("read.page_refined");
 
   std::vector<EventView> events;
   for (const EventView event : EventRecords(records.view())) {
-    if (belongs_to_page(event, request, next_position)) events.push_back(event);
+    if (lies_in_page(event, request, next_position) && matcher.matches_event(event.kind, event.run_id))
+      events.push_back(event);
   }
   std::ranges::sort(events, [](const EventView& left, const EventView& right) { return is_before(left, right); });
 

@@ -3,11 +3,11 @@
 #include <cmath>
 
 #include "core/event_record.h"
+#include "core/filter_matcher.h"
 #include "core/format.h"
 #include "core/hash.h"
 #include "core/units.h"
 #include "storage/segment/columns.h"
-#include "storage/segment/filter_matcher.h"
 
 namespace storylog {
 namespace {

@@ -7,8 +7,8 @@
 
 namespace storylog {
 
-// The memory of a merger for work whose size depends on the data: read-ahead, scan plans, summaries and statistics.
-// Nothing waits for it. Work that gets none takes a slower way that needs none, or is repeated later.
+// The memory of a merger for work whose size depends on the data: large requests, read-ahead, plans, summaries and
+// statistics. Nothing waits for it. Work that gets none takes a slower way that needs none, or is repeated later.
 //
 // Copies share one counter. Thread-safe.
 class MemoryBudget {

@@ -1,10 +1,10 @@
 #include "merger/read/prefix_rollup_reader.h"
 
 #include "core/coverage.h"
+#include "core/filter_matcher.h"
 #include "core/logging.h"
 #include "merger/files/pack_key.h"
 #include "merger/files/prefix_rollup.h"
-#include "storage/segment/filter_matcher.h"
 
 namespace storylog {
 namespace {

@@ -21,6 +21,18 @@ constexpr int kMaxAttemptCount = 4;
 constexpr Duration kMaxProgressAge = 1s;
 // After this time, a running read may be the only one that hangs.
 constexpr Duration kMaxVouchedRunDuration = 3s;
+// The request table, the call, the plan and the scan each have a copy.
+constexpr size_t kRequestCopyCount = 4;
+// The number of calls bounds the memory of smaller requests.
+constexpr size_t kMaxUnchargedRequestBytes = 4 * kKiB;
+
+size_t estimate_request_bytes(const ReadTierRequest& request) {
+  size_t size_bytes = 0;
+  for (const auto* values : {&request.filter.kinds, &request.filter.run_ids, &request.selection.operation_ids}) {
+    for (const std::string& value : *values) size_bytes += sizeof(std::string) + value.size();
+  }
+  return size_bytes;
+}
 
 }  // namespace
 
@@ -56,9 +68,22 @@ void ScanPool::read_page(ReadTierRequest request, Callback<TierPage> callback, R
     return post_result(tiers_.runtime, std::move(callback),
                        make_error(ErrorCode::kOverloaded, "{} tier reads wait for the catalog", refresh_count_));
   }
+  const auto memory = std::make_shared<MemoryReservation>(tiers_.memory);
+  // It leaves the last part of the budget to plans.
+  if (const size_t size_bytes = estimate_request_bytes(request);
+      size_bytes > kMaxUnchargedRequestBytes &&
+      (memory->get_max_size_bytes() <= MemoryBudget::kMaxSmallReservationBytes ||
+       !memory->try_grow(kRequestCopyCount * size_bytes))) {
+    return post_result(
+        tiers_.runtime, std::move(callback),
+        make_error(
+            ErrorCode::kOverloaded,
+            "the merger's reads hold {} MiB, which leaves its memory budget no room for a filter or ids of {} bytes",
+            tiers_.memory.get_used_bytes() / kMiB, size_bytes));
+  }
   ticket->chronicle_key =
       tiers_.chronicles.find_key(request.story, /*starts_lookup=*/calls_.size() >= kSummarySlotCount);
-  const auto call = calls_.insert(calls_.end(), {std::move(request), std::move(callback), std::move(ticket)});
+  const auto call = calls_.insert(calls_.end(), {std::move(request), std::move(callback), std::move(ticket), memory});
   if (is_cached) return plan_call(call);
   ++refresh_count_;
   refresh_catalog_record(tiers_, call->request.story, [this, call](const Result<CatalogRecordPointer>& record) {

@@ -33,6 +33,7 @@ class ScanPool {
     ReadTierRequest request;
     Callback<TierPage> callback;
     ReadTicketPointer ticket;
+    MemoryReservationPointer request_memory;
     ScanPlanPointer plan;
     std::unique_ptr<TierScan> scan;
     MonotonicTime scan_start_time;

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <stdexcept>
 
+#include "core/filter_matcher.h"
 #include "core/operation_id.h"
 #include "core/zstd_frame.h"
 #include "storage/segment/columns.h"
-#include "storage/segment/filter_matcher.h"
 #include "storage/segment/header_prefetch.h"
 #include "storage/segment/sealed_record.h"
 

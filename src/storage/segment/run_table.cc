@@ -3,8 +3,8 @@
 #include <array>
 #include <memory_resource>
 
+#include "core/filter_matcher.h"
 #include "storage/segment/columns.h"
-#include "storage/segment/filter_matcher.h"
 #include "storage/segment/sealed_record.h"
 
 namespace storylog {
@@ -218,7 +218,8 @@ Result<size_t> measure_run_table(std::string_view bytes) {
   const Result<RunColumns> columns = unseal_columns(bytes);
   if (!columns) return columns.error();
   return catch_malformed_table([&]() -> Result<size_t> {
-    SpanReader reader(*columns, {});
+    const EventFilter filter;
+    SpanReader reader(*columns, filter);
     size_t decoded_bytes = 0;
     while (const RunSpan* span = reader.read_span()) decoded_bytes += get_decoded_bytes(*span);
     return decoded_bytes;

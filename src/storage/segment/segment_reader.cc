@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <memory>
 
+#include "core/filter_matcher.h"
 #include "core/units.h"
 #include "storage/segment/block_codec.h"
-#include "storage/segment/filter_matcher.h"
 #include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"

@@ -3,9 +3,9 @@
 #include <deque>
 
 #include "bench/events/event_generator.h"
+#include "core/filter_matcher.h"
 #include "core/operation_id.h"
 #include "core/units.h"
-#include "storage/segment/filter_matcher.h"
 #include "storage/segment/range_group.h"
 #include "storage/segment/sealed_record.h"
 #include "storage/segment/segment_file.h"
@@ -317,6 +317,18 @@ TEST(FilterMatcher, AgreesWithALinearSearchInAnyOrder) {
   }
   EXPECT_TRUE(matcher.matches_any_run_id("31", "7"));
   EXPECT_FALSE(matcher.matches_any_run_id("31", "69"));
+}
+
+TEST(SealedRecord, DecodesNoRecordThatExpandsBeyondTheLimit) {
+  const auto seal_empty_extents = [](size_t extent_count) {
+    std::string content(1, Manifest::kFormatVersion);
+    while (extent_count-- > 0) content.append("\x12\x00", 2);
+    return seal_bytes(content);
+  };
+  EXPECT_EQ(unseal_record<Manifest>(seal_empty_extents(600'000))->extents.size(), 600'000);
+  const Result<Manifest> manifest = unseal_record<Manifest>(seal_empty_extents(2'000'000));
+  ASSERT_FALSE(manifest);
+  EXPECT_EQ(manifest.error().code, ErrorCode::kDataLoss);
 }
 
 TEST(Segment, StoresNoRunTableThatItsReadersRefuse) {

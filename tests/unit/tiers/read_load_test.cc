@@ -48,6 +48,34 @@ TEST_F(ReadLoad, ManyReplaysOfSmallSegmentsFinishOnSlowMergers) {
   expect_all_events();
 }
 
+TEST_F(ReadLoad, QueuedRequestsWithLargeFiltersAreBoundedByTheMemoryBudget) {
+  constexpr size_t kReadCount = 40;
+  options_.memory_budget_bytes = 16 * kMiB;
+  start_cluster();
+  append_events();
+  wait_until_archived();
+  DiskFaults& faults = find_owner().machine.get_disk().get_faults();
+  faults.hung_pool_name = "archive-read";
+  ReadTierRequest request{.story = layout_.story.id, .end = end_};
+  request.filter.run_ids.assign(1024, std::string(kMaxNameBytes, 'x'));
+  size_t refused_count = 0;
+  size_t page_count = 0;
+  const auto on_reply = [&](const Result<ReadTierReply>& reply) {
+    refused_count += !reply && reply.error().code == ErrorCode::kOverloaded ? 1 : 0;
+    page_count += reply ? 1 : 0;
+  };
+  for (size_t index = 0; index <= kReadCount; ++index) {
+    request.max_bytes = make_page_size(index);
+    if (index == kReadCount) request.filter.run_ids.resize(1);
+    session_->get_rpc_client().call(layout_.mergers.front().address, request, 10s, on_reply);
+  }
+  simulator_.run_for(2s);
+  EXPECT_EQ(refused_count, kReadCount - 16);
+  faults.hung_pool_name = {};
+  simulator_.run_for(3s);
+  EXPECT_EQ(page_count, 16 + 1);
+}
+
 TEST_F(ReadLoad, ReadsThatWereQueuedBehindAStalledArchiveAreSilentAndThenServed) {
   constexpr size_t kReadCount = 200;
   start_cluster();

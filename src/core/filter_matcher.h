@@ -25,21 +25,30 @@ class FilterMatcher {
  private:
   class SortedValues {
    public:
-    explicit SortedValues(const std::vector<std::string>& values) : values_(values.begin(), values.end()) {
-      if (!std::ranges::is_sorted(values_)) std::ranges::sort(values_);
-    }
+    explicit SortedValues(const std::vector<std::string>& values) : values_(values) {}
 
     bool matches_value(std::string_view value) { return matches_range(value, value); }
     bool matches_range(std::string_view min, std::string_view max) {
       if (values_.empty()) return true;
-      if ((index_ > 0 && values_[index_ - 1] >= min) || (index_ < values_.size() && values_[index_] < min))
-        index_ = std::ranges::lower_bound(values_, min) - values_.begin();
-      return index_ < values_.size() && values_[index_] <= max;
+      if (++call_count_ <= kLinearSearchCount)
+        return std::ranges::any_of(values_, [&](const std::string& value) { return min <= value && value <= max; });
+      if (sorted_.empty()) {
+        sorted_.assign(values_.begin(), values_.end());
+        if (!std::ranges::is_sorted(sorted_)) std::ranges::sort(sorted_);
+      }
+      if ((index_ > 0 && sorted_[index_ - 1] >= min) || (index_ < sorted_.size() && sorted_[index_] < min))
+        index_ = std::ranges::lower_bound(sorted_, min) - sorted_.begin();
+      return index_ < sorted_.size() && sorted_[index_] <= max;
     }
 
    private:
-    std::vector<std::string_view> values_;
-    size_t index_ = 0;  // The result of the previous search.
+    // So few searches do not pay for sorting.
+    static constexpr size_t kLinearSearchCount = 4;
+
+    const std::vector<std::string>& values_;
+    std::vector<std::string_view> sorted_;
+    size_t call_count_ = 0;
+    size_t index_ = 0;  // The result of the previous search in `sorted_`.
   };
 
   SortedValues kinds_;
