@@ -17,7 +17,7 @@ The test is `ZoneTest.ClientOfACutOffZonesCoordinatorsReadsMergedEvents`. The te
 | Cause | Fix |
 |---|---|
 | A retry's id was read at one merger for 3 s | The read is [hedged](lookup-waits-for-a-substitutes-rebuild.md) |
-| Nodes of other zones kept the zone's coordinator, since it listed some mergers as live | They change the coordinator if most are absent, and a keeper ignores four such listings |
+| Nodes of other zones kept the zone's coordinator, since it listed some mergers as live | They change the coordinator if most are absent, and a keeper ignores four such listings. At first it then asked again after 5 s, when it no longer avoided that coordinator, so two of nine real cuts still failed. It now asks after 0.5 s |
 | A poller could not call its standby | Its status names the partitions, and the coordinators call a standby in another zone |
 | An owner in the zone read from a follower there, uploaded to the archive, and waited for the grace period without any failure | It reports its stories as failing if it misses most mergers and cannot store two copies |
 

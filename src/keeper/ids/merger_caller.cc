@@ -85,7 +85,9 @@ void MergerCaller::refresh_mergers(Callback<void> callback) {
       is_ignored |=
           is_unconfirmed && has_live_merger(mergers_) && !needs_relay_ && session_.get_coordinators().size() > 1;
       if (reply && !is_ignored) mergers_ = std::move(reply->mergers);
-      next_refresh_time_ = get_time() + (is_ignored || !has_live_merger(mergers_) ? kProbeInterval : kRefreshInterval);
+      // After kRefreshInterval, the session would no longer avoid that coordinator.
+      const bool is_repeated_soon = is_ignored || !has_live_merger(mergers_) || has_live_minority(mergers_);
+      next_refresh_time_ = get_time() + (is_repeated_soon ? kProbeInterval : kRefreshInterval);
       rankings_.clear();
       slices_with_absent_holder_.clear();
       on_done({});

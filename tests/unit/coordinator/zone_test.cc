@@ -5,6 +5,7 @@
 
 #include "client/read/range_reader.h"
 #include "client/write/story_writer.h"
+#include "keeper/ids/merger_caller.h"
 #include "merger/catalog/catalog_storage.h"
 #include "metadata/keys.h"
 #include "node/node.h"
@@ -353,6 +354,21 @@ TEST_F(ZoneTest, ClientOfACutOffZonesCoordinatorsReadsMergedEvents) {
     expect_operation_ids(get_story(index), {"first"});
     EXPECT_LT((simulator_.get_time() - start_time) / 1ms, 2000);
   }
+}
+
+TEST_F(ZoneTest, KeeperThatStartsWithACutOffZonesListingSoonAsksAnotherCoordinator) {
+  start_zones(3);
+  cut_off_zone("zone-0", false);
+  simulator_.run_for(5s);
+  const std::vector<Address> coordinators = cluster_->get_coordinators();
+  SimulatedProcess& process = simulator_.start_process("caller");
+  Session& session = process.emplace<Session>(process, std::vector{coordinators[0]}, [=] { return coordinators; });
+  keeper::MergerCaller mergers(session);
+  std::vector<size_t> merger_counts;
+  for (int index = 0; index < 20; ++index, simulator_.run_for(100ms))
+    merger_counts.push_back(mergers.get_ranking({})->size());
+  EXPECT_EQ(merger_counts[1], 2);
+  EXPECT_EQ(merger_counts.back(), 4);
 }
 
 TEST_F(ZoneTest, StandbyReplacesAKeeperThatFailsWhileAZoneIsDown) {
