@@ -104,6 +104,7 @@ struct LeaseCall {
   bool stale = false;
   size_t leader_count = 1;  // See ClaimCall.
   bool has_unanswered_attempt = true;
+  bool may_lose_cached_reply = false;  // A leader remembers so few that it may run a repeated renewal again.
   Error error{ErrorCode::kOutcomeUnknown, "the call did not return"};  // Applies if there is no status.
 };
 

@@ -182,7 +182,8 @@ class LeaseChecker {
       if (call->unchanged_since) max_pending_count += attempt_count;
       if (!may_have_succeeded(*call, *call->action)) continue;
       if (call->action == ClaimAction::kRenew) {
-        max_renewal_count += attempt_count;
+        max_renewal_count +=
+            call->may_lose_cached_reply && call->has_unanswered_attempt ? kMaxAttemptCount : attempt_count;
       } else {
         // A take can win at each leader. A renewal confirms a pending take.
         (call->unchanged_since ? max_renewal_count : max_change_count) +=

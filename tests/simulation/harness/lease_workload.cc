@@ -65,6 +65,8 @@ void LeaseWorkload::start_take(LeaseCall request) {
 
 void LeaseWorkload::start_operation(LeaseCall request, size_t renewal_count) {
   request.timeout = random_.draw_choice<Duration>({30ms, 300ms, 2s, 10s});
+  request.may_lose_cached_reply =
+      client_.scenario.node_options.keeper.claim_nonce_count < KeeperOptions().claim_nonce_count;
   LeaseCall& call = record_call(request);
   const ClaimRequest claim_request{call.story,
                                    {call.operation_id, call.owner, call.generation},

@@ -153,4 +153,40 @@ Scenario draw_scenario(SeededRandom& random) {
   return scenario;
 }
 
+void draw_small_limits(SeededRandom& random, Scenario& scenario) {
+  // The workload must fit while the mergers work, or the cluster would rightly never be healthy.
+  scenario.merger_count = std::max<size_t>(scenario.merger_count, 3);
+  scenario.has_hot_story = false;
+  scenario.stories.resize(std::min<size_t>(scenario.stories.size(), 8));
+  scenario.fault_phase_duration = std::min<Duration>(scenario.fault_phase_duration, 20s);
+  scenario.max_append_interval = std::max<Duration>(scenario.max_append_interval, 100ms);
+  scenario.max_payload_bytes = std::min<size_t>(scenario.max_payload_bytes, 300);
+  MergerOptions& merger = scenario.node_options.merger;
+  merger.merge_after = std::min<Duration>(merger.merge_after, 500ms);
+  merger.archive_grace = std::min<Duration>(merger.archive_grace, 1s);
+
+  KeeperOptions& keeper = scenario.node_options.keeper;
+  keeper.snapshot_interval = std::min<Duration>(keeper.snapshot_interval, 500ms);
+  keeper.replication.max_wal_file_age = keeper.snapshot_interval * 3;
+  vary_setting(random, keeper.claim_table_bytes, {kKiB, 8 * kKiB});
+  vary_setting(random, keeper.claim_nonce_count, {4, 32});
+  vary_setting(random, keeper.append_queue_bytes, {4 * kKiB, 16 * kKiB});
+  vary_setting(random, keeper.commit_backlog_bytes, {256, 2 * kKiB});
+  vary_setting(random, keeper.max_queue_delay, {20ms});
+  if (random.draw_bool()) {
+    keeper.index_bytes = random.draw_choice({48 * kKiB, 96 * kKiB}) * scenario.client_count / 2;
+    keeper.min_shared_index_bytes = 0;
+  }
+  if (random.draw_bool()) {
+    keeper.max_snapshot_bytes = random.draw_choice({kKiB, 2 * kKiB}) * (scenario.stories.size() + 3);
+    keeper.tombstone_retention = 1s;
+  }
+  // The snapshots of an hour's tombstones would fill such a disk.
+  if (random.draw_bool() && keeper.tombstone_retention == 1s) {
+    scenario.keeper_disk_bytes = random.draw_choice({2 * kMiB, 4 * kMiB});
+    keeper.replication.wal_file_bytes = 16 * kKiB;
+    keeper.snapshot_interval_bytes = 16 * kKiB;
+  }
+}
+
 }  // namespace storylog::simulation

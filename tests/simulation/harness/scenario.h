@@ -21,6 +21,7 @@ struct Scenario {
   // High latencies make a scan last long enough to overlap with moves of its segments.
   DurationRange network_latency = NetworkFaults().latency;
   DurationRange merger_job_latency = DiskFaults().job_latency;
+  uint64_t keeper_disk_bytes = DiskFaults().capacity_bytes;
   double keeper_utilization = 0;                     // What keepers report without a fault.
   std::map<std::string, std::string> machine_names;  // By host name. Any other host has a machine of its own.
   bool has_machine_labels = false;                   // Otherwise only the boot id identifies a machine.
@@ -50,5 +51,7 @@ struct Scenario {
 };
 
 Scenario draw_scenario(SeededRandom& random);
+// Scales the keepers' budgets down so far that the workload reaches them during faults.
+void draw_small_limits(SeededRandom& random, Scenario& scenario);
 
 }  // namespace storylog::simulation

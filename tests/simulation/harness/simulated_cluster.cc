@@ -52,6 +52,7 @@ void SimulatedCluster::add_hosts(std::optional<NodeRole> role, size_t host_count
     machine.get_clock().step_wall_time(random.draw_duration({-5ms, 5ms}));
     machine.get_clock().set_rate(random.draw_real(0.9999, 1.0001));
     if (role == NodeRole::kMerger) machine.get_disk().get_faults().job_latency = scenario_.merger_job_latency;
+    if (role == NodeRole::kKeeper) machine.get_disk().get_faults().capacity_bytes = scenario_.keeper_disk_bytes;
     const auto shared = scenario_.machine_names.find(machine.get_name());
     hosts_.push_back(
         {.machine = machine,

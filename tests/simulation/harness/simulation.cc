@@ -13,12 +13,14 @@ namespace storylog::simulation {
 namespace {
 
 constexpr Duration kRecoveryTimeout = 120s;
+constexpr uint64_t kSmallLimitsSeedInterval = 16;
 
 }  // namespace
 
 SimulationReport run_simulation(uint64_t seed) {
   Simulator simulator(seed);
-  const Scenario scenario = draw_scenario(simulator.get_random());
+  Scenario scenario = draw_scenario(simulator.get_random());
+  if (seed % kSmallLimitsSeedInterval == 0) draw_small_limits(simulator.get_random(), scenario);
   Simulation simulation(simulator, scenario);
   SimulationReport report = simulation.make_report(simulation.run_all_phases());
   if (!report.violations.empty() || scenario.exceeds_fault_model || !simulator.get_random().draw_bool(0.3))
