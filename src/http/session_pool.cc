@@ -10,6 +10,7 @@ namespace storylog::http {
 namespace {
 
 constexpr size_t kCachedPayloadBytes = 64 * kMiB;
+constexpr size_t kChronicleCacheCapacity = 600'000;  // About 256 MiB.
 constexpr size_t kCachedWriteRightCount = 1024;
 constexpr Duration kWriteRightLifetime = 1s;
 constexpr auto kIsInUse = [](const auto& object) { return object.use_count() > 1; };
@@ -53,15 +54,16 @@ Result<std::string> parse_bearer_token(const Request& request) {
 }  // namespace
 
 TokenSession::TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address,
-                           std::string token, std::shared_ptr<client::PayloadCache> payloads)
+                           std::string token, const SharedCaches& caches)
     : token_(std::move(token)),
       token_runtime_(decorator ? std::make_unique<TokenRuntime>(runtime, decorator) : nullptr),
       session_(token_runtime_ ? *token_runtime_ : runtime, {node_address}),
       write_right_times_(kCachedWriteRightCount) {
   SharedReadState& read_state = session_.get_read_state();
   read_state.budget = &get_process_read_budget();
-  read_state.claims.payloads = std::move(payloads);
+  read_state.claims.payloads = caches.payloads;
   read_state.claims.owner = id_;
+  read_state.chronicles = ChronicleCache(caches.chronicles, id_);
 }
 
 bool TokenSession::has_verified_write_right(std::string_view chronicle) {
@@ -78,7 +80,8 @@ SessionPool::SessionPool(LinuxRuntime& runtime, Address node_address, std::strin
     : runtime_(runtime),
       node_address_(std::move(node_address)),
       ca_file_(std::move(ca_file)),
-      payloads_(std::make_shared<client::PayloadCache>(kCachedPayloadBytes)),
+      caches_{std::make_shared<client::PayloadCache>(kCachedPayloadBytes),
+              std::make_shared<ChronicleCache::Store>(kChronicleCacheCapacity)},
       sessions_(session_count, kIsInUse) {}
 
 Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const Request& request) {
@@ -92,7 +95,7 @@ Result<std::shared_ptr<TokenSession>> SessionPool::get_session(const std::string
   const Result<NetworkDecorator> decorator =
       ca_file_.empty() ? NetworkDecorator() : load_credentials({.ca_file = ca_file_, .token = token});
   if (!decorator) return decorator.error();
-  auto session = std::make_shared<TokenSession>(runtime_, *decorator, node_address_, token, payloads_);
+  auto session = std::make_shared<TokenSession>(runtime_, *decorator, node_address_, token, caches_);
   sessions_.insert(token, session);
   return session;
 }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "client/claims/claim_cache.h"
+#include "client/read/plan/chronicle_cache.h"
 #include "core/lru_cache.h"
 #include "http/protocol/request.h"
 #include "http/writer_pool.h"
@@ -11,13 +12,19 @@
 
 namespace storylog::http {
 
+// The caches whose capacity all sessions of a pool share. No session finds another's entries.
+struct SharedCaches {
+  std::shared_ptr<client::PayloadCache> payloads;
+  std::shared_ptr<ChronicleCache::Store> chronicles;
+};
+
 // The client that serves all requests with the same token. Its connections present that token and no certificate,
 // so the nodes themselves enforce exactly the token's rights, and its revocation.
 class TokenSession {
  public:
   // `decorator` adds TLS and the token to the connections. It is empty in a cluster without TLS.
   TokenSession(LinuxRuntime& runtime, const NetworkDecorator& decorator, const Address& node_address, std::string token,
-               std::shared_ptr<client::PayloadCache> payloads);
+               const SharedCaches& caches);
 
   const std::string& get_token() const { return token_; }
   Session& get_session() { return session_; }
@@ -54,7 +61,7 @@ class SessionPool {
   LinuxRuntime& runtime_;
   Address node_address_;
   std::string ca_file_;
-  std::shared_ptr<client::PayloadCache> payloads_;  // Of all sessions.
+  SharedCaches caches_;
   LruCache<std::string, std::shared_ptr<TokenSession>> sessions_;
 };
 

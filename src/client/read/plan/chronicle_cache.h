@@ -2,6 +2,7 @@
 
 #include <map>
 #include <memory>
+#include <utility>
 #include <vector>
 
 #include "core/lru_cache.h"
@@ -29,11 +30,22 @@ struct CachedChronicle {
 
 class ChronicleCache {
  public:
+  // By the session and the registry. The capacity is in entries and members.
+  class Store : public LruCache<std::pair<uint64_t, StoryId>, std::shared_ptr<CachedChronicle>> {
+   public:
+    explicit Store(size_t capacity)
+        : LruCache(capacity, [](const auto& chronicle) { return chronicle.use_count() > 1; }) {}
+  };
+
+  ChronicleCache() = default;
+  // The sessions of one event loop may share `store`, if each has another `owner`.
+  ChronicleCache(std::shared_ptr<Store> store, uint64_t owner) : store_(std::move(store)), owner_(owner) {}
+
   // Returns an empty chronicle if `registry` is unknown. A chronicle stays cached while it is referenced.
   std::shared_ptr<CachedChronicle> get_chronicle(StoryId registry) {
-    const auto* cached = chronicles_.find(registry);
+    const auto* cached = store_->find({owner_, registry});
     auto chronicle = cached != nullptr ? *cached : std::make_shared<CachedChronicle>();
-    chronicles_.insert(registry, chronicle, 1 + chronicle->members.size() + chronicle->entries.size());
+    store_->insert({owner_, registry}, chronicle, 1 + chronicle->members.size() + chronicle->entries.size());
     return chronicle;
   }
 
@@ -41,10 +53,10 @@ class ChronicleCache {
   void update_size(StoryId registry) { get_chronicle(registry); }
 
  private:
-  static constexpr size_t kCapacity = 200'000;  // In entries and members.
+  static constexpr size_t kDefaultCapacity = 200'000;
 
-  LruCache<StoryId, std::shared_ptr<CachedChronicle>> chronicles_{
-      kCapacity, [](const auto& chronicle) { return chronicle.use_count() > 1; }};
+  std::shared_ptr<Store> store_ = std::make_shared<Store>(kDefaultCapacity);
+  uint64_t owner_ = 0;
 };
 
 }  // namespace storylog
