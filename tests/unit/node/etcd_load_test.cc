@@ -58,6 +58,7 @@ class EtcdLoad : public testing::Test {
       process.emplace<RollbackDetector>(
           process, *store, "/", NodeIdentity{.role = role}, ClusterRecord{}, [](const Error&) {},
           [](const std::string&) { return false; });
+      store->commit_transaction({}, [](const auto& /*revision*/) {});  // Stands for the node's registration.
     }
     simulator_.run_for(20s);
   }
