@@ -22,4 +22,5 @@ every future story. [Before the acceptance](restored-story-short-replay.md#the-d
 
 **Deletions from a full archive read as `DATA_LOSS` without etcd.** A store that takes no write cannot record why an object is absent, and only a deletion ends that state, so the objects equal those of a real loss. One error stands for another, only for
 events that are obsolete, and until the mirror is written again. A marker whose deletion precedes the others could turn the answer into `UNAVAILABLE`, also for real losses. It needs a new format, and a restore would still have to choose. It was not built.
+Nor was a small tombstone that takes the space of each deleted object, which verification, replay, backups and restores would all have to read.
 Expected failure: `ArchiveLimitTest.KnownIssueDeletionFromAFullArchiveIsNoLoss`.
