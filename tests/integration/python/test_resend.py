@@ -2,16 +2,19 @@
 
 import asyncio
 import json
+import re
 import signal
 import socket
 import subprocess
 import sys
 import time
+from unittest import mock
 
 import pytest
 
 import storylog
 import storylog.aio
+from support.cli import REPOSITORY_ROOT
 from support.retention import drop_operation_ids
 
 # Only event 0 has an unanswered attempt, because the keepers are killed before the others are appended.
@@ -67,6 +70,27 @@ def test_resent_events_keep_their_order(cluster, signal_keepers, stops_cluster):
         retry_call(writer.flush)
         assert resent_count > 0
         assert [event.json() for event in story.replay(wait=60, timeout=60).events] == list(range(800))
+
+
+def test_handler_of_the_manual_resends_the_events_of_every_error():
+    page = (REPOSITORY_ROOT / "docs/user/outages.md").read_text()
+    handler = re.search(r"## Without a spool.*?```python\n(.*?)```", page, re.S)[1]
+    errors = [storylog.UnavailableError("timeout") for _ in range(3)]
+    for index, error in enumerate(errors):
+        error.failed_events = [index]
+    writer = mock.Mock()
+    writer.append.side_effect = [errors[0], errors[2], None]
+    resent_lists = []
+
+    def resend_events(failed_events):
+        resent_lists.append(failed_events)
+        if failed_events == [0]:
+            raise errors[1]
+
+    writer.resend = resend_events
+    exec(handler, {"storylog": storylog, "time": mock.Mock(), "writer": writer, "payload": "next"})
+    assert [events for events in resent_lists if events] == [[0], [1], [2]]
+    assert writer.append.call_args_list == [mock.call("next")] * 3
 
 
 def test_later_events_fail_with_one_whose_id_horizon_has_expired(cluster):
