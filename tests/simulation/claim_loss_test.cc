@@ -124,6 +124,9 @@ TEST_P(ClaimLossTest, LostFencePermitsNoEventAfterTheNextTake) {
   EXPECT_THAT(append_events(writers), testing::Each(std::nullopt));
   EXPECT_LT(simulator.get_time() - start, 1s);
   EXPECT_THAT(append_events(former_writers), testing::Each(testing::Ne(std::nullopt)));
+  // The previous events had an unanswered attempt, on a connection from before the loss.
+  EXPECT_THAT(append_events(former_writers), testing::Each(ErrorCode::kLeaseLost));
+  EXPECT_LT(simulator.get_time() - start, 5s);  // Their revoked bound is later.
 }
 
 TEST_P(ClaimLossTest, FencedWriterOfASurvivingClaimContinuesAfterALoss) {

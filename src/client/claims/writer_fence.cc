@@ -59,11 +59,15 @@ void WriterFence::handle_renewal(const ClaimResult& result) {
   last_error_ = result ? std::nullopt : std::optional<Error>(result.error());
   if (result) {
     bound_ = std::max(bound_, reply.stamp_bound);
+    grant_time_ = std::max(grant_time_, reply.time);
     refresh_time_ = reply.time + (bound_ - reply.time) / 2;
   } else if (const ErrorCode code = result.error().code; !is_retryable(code) && code != ErrorCode::kDataLoss) {
     // A writer that has had a bound keeps trying after a recoverable error.
     if (!is_recoverable(code) || bound_ == Timestamp()) refusal_ = last_error_;
-    refusal_time_ = std::max(bound_, reply.time);
+    // A take wins only after each earlier bound has passed, or every shard has revoked it.
+    const bool has_later_take =
+        code == ErrorCode::kLeaseLost && reply.claim && reply.claim->record.taken_at > grant_time_;
+    refusal_time_ = has_later_take ? reply.time : std::max(bound_, reply.time);
   }
   if (!result || !can_send()) retry_timer_->start(kRetryDelay, on_change_);
   on_change_();

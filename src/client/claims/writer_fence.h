@@ -24,7 +24,7 @@ class WriterFence {
   void discard_bound();
   // Returns whether a request would get an outcome, instead of a deferral.
   bool can_send() const;
-  // Sets the request's stamp bound and, after a refusal, lowers its deadline to a time that no bound exceeds. The
+  // Sets the request's stamp bound and, after a refusal, lowers its deadline to a time that no valid bound exceeds. The
   // keeper then reports each event as a duplicate, or as one that no attempt can store any more.
   void restrict_request(AppendRequest& request);
   // The error of the events whose deadline has passed, once they will get no further bound.
@@ -45,6 +45,7 @@ class WriterFence {
   const ClaimHolder holder_;
   const Task on_change_;
   Timestamp bound_;
+  Timestamp grant_time_;  // Of the last successful renewal.
   Timestamp refresh_time_;
   std::optional<Error> last_error_;
   std::optional<Error> refusal_;
