@@ -151,8 +151,12 @@ Result<ExitStatus> run_verify(const BackupContext& context) {
 
 Result<ExitStatus> run_restore(const BackupContext& context) {
   const auto& [arguments, options, runtime, location, output] = context;
+  // It precedes the first request to the location, any of which may stall.
+  Result<ArchiveVersion> version = read_archive_version(options.archive, runtime);
+  if (!version) return version.error();
   const Result<Backup> backup = load_named_backup(location, arguments.name, BackupUse::kRecovery, options, runtime);
   RestoreOptions restore_options = arguments.restore;
+  restore_options.initial_version = std::move(*version);
   restore_options.is_latest = arguments.name == kLatestBackupName;
   std::optional<TimeBound> resume_after;
   if (auto parsed = parse_time_option("--resume-after", arguments.resume_after, resume_after); !parsed)

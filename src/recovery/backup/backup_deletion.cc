@@ -65,6 +65,11 @@ Error make_unknown_backup_error(const std::string& name, const Error& cause) {
                     cause.message);
 }
 
+bool is_unlisted(ObjectStore& location, const std::string& name) {
+  const Result<std::vector<std::string>> names = list_backup_names(location);
+  return names && std::ranges::count(*names, name) == 0;
+}
+
 Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRecords& unfinished,
                                    const DeletionRequest& request) {
   const Result<std::vector<std::string>> names = list_backup_names(location);
@@ -75,20 +80,26 @@ Result<DeletionPlan> plan_deletion(ObjectStore& location, const DeletionRecords&
   for (const std::string& name : *names) {
     if (plan.deleted_names.contains(name)) continue;
     Result<BackupManifest> manifest = read_backup_manifest(location, name);
+    // The last request of an earlier deletion may have removed it.
+    if (!manifest && manifest.error().code == ErrorCode::kNotFound && is_unlisted(location, name)) continue;
     if (!manifest) return make_unknown_backup_error(name, manifest.error());
     backups.push_back({name, std::move(*manifest)});
   }
   sort_by_age(backups);
   std::ranges::reverse(backups);
+  std::set<std::string>
+      pending_names;  // They do not count as kept, because another deletion may remove them at any time.
+  for (const auto& [key, record] : unfinished) pending_names.insert(record.names.begin(), record.names.end());
   std::map<Lineage, uint64_t> kept_counts;
   for (const auto& [name, manifest] : backups) {
     if (request.kept_count) {
       const Result<Lineage> lineage = read_lineage(location, manifest);
       if (!lineage) return make_unknown_backup_error(name, lineage.error());
-      if (++kept_counts[*lineage] > *request.kept_count) {
+      if (kept_counts[*lineage] >= *request.kept_count) {
         plan.deleted_names.insert(name);
         continue;
       }
+      if (!pending_names.contains(name)) ++kept_counts[*lineage];
     }
     const Result<BackupObjects> objects = read_backup_objects(location, manifest);
     if (!objects) return make_unknown_backup_error(name, objects.error());
@@ -143,19 +154,17 @@ Result<void> delete_batch(ObjectStore& location, BackupLock& lock, uint64_t id, 
   return deleted ? location.delete_object(*intent_key) : deleted;
 }
 
-}  // namespace
-
-Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request) {
-  BackupLock lock(location, BackupLock::Kind::kDeletion, request.random_bits, request.lock_lease);
-  if (auto locked = lock.acquire(); !locked) return locked.error();
+Result<DeletedBackups> delete_under_lock(ObjectStore& location, BackupLock& lock, const DeletionRequest& request) {
   Result<DeletionRecords> records = read_deletion_records(location);
   Result<DeletionPlan> plan = records ? plan_deletion(location, *records, request) : records.error();
   if (!plan) return plan.error();
   const Result<std::string> record_key =
       request.names.empty() ? std::string() : write_deletion_record(location, plan->named);
   if (!record_key) return record_key.error();
-  // The manifests go first, so an interruption leaves no backup without its objects.
+  // The manifests go first, so an interruption leaves no backup without its objects. The record precedes the
+  // confirmation, so a later deletion either finds it or stops this one.
   for (const std::string& name : plan->deleted_names) {
+    if (auto held = lock.confirm_held(); !held) return held.error();
     if (auto deleted = delete_backup_manifest(location, name); !deleted) return deleted.error();
   }
   DeletedBackups result{{plan->deleted_names.begin(), plan->deleted_names.end()}};
@@ -182,6 +191,18 @@ Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionReque
     status = delete_finished_records(location, *records, *record_key);
   }
   if (!status) return status.error();
+  return result;
+}
+
+}  // namespace
+
+Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request) {
+  BackupLock lock(location, BackupLock::Kind::kDeletion, request.random_bits, request.lock_lease);
+  if (auto locked = lock.acquire(); !locked) return locked.error();
+  Result<DeletedBackups> result = delete_under_lock(location, lock, request);
+  // An object that a later deletion has removed is no loss.
+  const Result<void> held = !result && is_object_lost(result.error()) ? lock.confirm_held() : Result<void>();
+  if (!held) return held.error();
   return result;
 }
 

@@ -23,7 +23,8 @@ struct DeletedBackups {
 
 // Deletes manifests, and then every stored object that no remaining manifest lists, including those that interrupted
 // commands have left. Blocks. Deletes nothing if a name is unknown, a remaining backup's manifest is unreadable, or a
-// backup is being created. The repetition of an interrupted call deletes the same backups.
+// backup is being created. The repetition of an interrupted call deletes the same backups. A call that begins
+// later makes this one return kUnavailable before its next deletion.
 Result<DeletedBackups> delete_backups(ObjectStore& location, const DeletionRequest& request);
 
 }  // namespace storylog

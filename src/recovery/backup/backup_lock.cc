@@ -20,6 +20,12 @@ std::string get_lock_prefix(BackupLock::Kind kind) {
 
 std::string make_revocation_key(const std::string& lock_key) { return "revoked/" + lock_key; }
 
+// Accepts the temporary object of a put too.
+bool is_lock_key(std::string_view key) {
+  key = get_final_key(key);
+  return matches_key_pattern(key.substr(key.rfind('/') + 1), "################");
+}
+
 Duration get_boot_time() {
   timespec time{};
   ::clock_gettime(CLOCK_BOOTTIME, &time);
@@ -52,8 +58,20 @@ Result<void> BackupLock::acquire() {
     const Result<std::vector<ObjectInfo>> others = location_.list_objects(prefix);
     if (!others) return others.error();
     if (auto released = wait_for_holders(*others); !released) return released;
+    if (auto revoked = kind_ == Kind::kDeletion ? revoke_other_deletions() : Result<void>(); !revoked) return revoked;
   }
   return check_held();
+}
+
+// Their lock objects stay, because a creation must still wait for the requests that they have sent.
+Result<void> BackupLock::revoke_other_deletions() {
+  const Result<std::vector<ObjectInfo>> locks = location_.list_objects(get_lock_prefix(Kind::kDeletion));
+  if (!locks) return locks.error();
+  for (const auto& [key, size_bytes] : *locks) {
+    if (key == key_ || !is_lock_key(key) || get_final_key(key) != key) continue;
+    if (auto stored = location_.put_object(make_revocation_key(key), "\n"); !stored) return stored;
+  }
+  return {};
 }
 
 Result<void> BackupLock::check_held() {
@@ -84,8 +102,7 @@ Result<void> BackupLock::renew_lease() {
 Result<void> BackupLock::wait_for_holders(const std::vector<ObjectInfo>& objects) {
   std::map<std::string, std::optional<Observation>> holders;
   for (const ObjectInfo& object : objects) {
-    const std::string_view key = get_final_key(object.key);
-    if (matches_key_pattern(key.substr(key.rfind('/') + 1), "################")) holders[object.key];
+    if (is_lock_key(object.key)) holders[object.key];
   }
   while (true) {
     for (auto holder = holders.begin(); holder != holders.end();) {

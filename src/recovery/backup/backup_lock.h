@@ -12,7 +12,7 @@ namespace storylog {
 constexpr Duration kBackupLockLease = std::chrono::seconds(60);
 
 // Excludes deletions in a backup location from creations, which rely on stored objects that no manifest lists yet.
-// Holders of one kind do not exclude each other.
+// Creations do not exclude each other. A deletion revokes the locks of all other deletions, without waiting for them.
 //
 // An object store has no compare-and-swap, so each side writes its lock object and then lists the other's: at least
 // one of them sees the other. A creation then waits, and a deletion gives up. A holder rewrites its object every
@@ -43,6 +43,7 @@ class BackupLock {
   };
 
   Result<void> renew_lease();
+  Result<void> revoke_other_deletions();
   Result<void> wait_for_holders(const std::vector<ObjectInfo>& objects);
   // Returns whether the lock object `key` is gone. Deletes it if it is abandoned.
   Result<bool> poll_holder(const std::string& key, std::optional<Observation>& observation);

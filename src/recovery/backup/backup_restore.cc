@@ -9,6 +9,7 @@
 #include "recovery/backup/backup_verification.h"
 #include "recovery/backup/manifest_store.h"
 #include "recovery/backup/object_transfer.h"
+#include "recovery/backup/unmarked_member.h"
 #include "recovery/replaced_time.h"
 #include "storage/object_keys.h"
 
@@ -16,11 +17,12 @@ namespace storylog {
 namespace {
 
 enum class DestinationState {
-  kEmpty,       // No member has an object of an archive. Some may have the marker of a restore.
-  kUnfinished,  // Every member has the marker of a restore, and one lacks the cluster's, so no cluster has used it
-                // since.
-  kArchive,     // Every member has the cluster's marker.
-  kRemains,     // Objects or markers of an archive remain, but it is incomplete or another cluster's.
+  kEmpty,         // No member has an object of an archive. Some may have the marker of a restore.
+  kUnfinished,    // Every member has the marker of a restore, and one lacks the cluster's, so no cluster has used it
+                  // since.
+  kArchive,       // Every member has the cluster's marker.
+  kRemains,       // Objects or markers of an archive remain, but a member lacks the cluster's marker.
+  kOtherCluster,  // A member has the marker of another cluster, which has archived no event.
 };
 
 Result<std::vector<ObjectInfo>> omit_foreign_objects(Result<std::vector<ObjectInfo>> listing) {
@@ -37,6 +39,19 @@ Result<bool> has_archive_object(ObjectStore& store, const std::string& prefix) {
     if (page->size() < kPageSize) return false;
     start_after = page->back().key;
   }
+}
+
+Result<ArchiveVersion> read_version(const std::vector<ArchiveMember>& members) {
+  ArchiveVersion version;
+  for (const ArchiveMember& member : members) {
+    Result<std::set<std::string>> keys = list_marker_keys(*member.store);
+    if (!keys) return keys.error();
+    const Result<std::vector<ObjectInfo>> metadata = omit_foreign_objects(list_prefix(*member.store, kMetadataPrefix));
+    if (!metadata) return metadata.error();
+    for (const ObjectInfo& object : *metadata) keys->insert(object.key);
+    version.push_back(std::move(*keys));
+  }
+  return version;
 }
 
 constexpr std::string_view kLineageTag = "-latest-";  // In a marker's key, it precedes the two ids of a Lineage.
@@ -75,6 +90,14 @@ Result<void> check_wall_clocks(const BackupManifest& manifest, Timestamp wall_ti
                     manifest.metadata_time, is_host_behind ? "this machine" : "the machine that made it", lead);
 }
 
+std::unique_ptr<ObjectStore> open_replaced_archive(std::vector<ArchiveMember> members, ClusterId cluster,
+                                                   DestinationState state) {
+  if (state == DestinationState::kRemains) {
+    for (ArchiveMember& member : members) member.store = std::make_unique<UnmarkedMember>(std::move(member.store));
+  }
+  return create_partitioned_object_store(std::move(members), cluster);
+}
+
 class Restore {
  public:
   Restore(ObjectStore& location, const Backup& backup, std::vector<ArchiveMember> members,
@@ -86,6 +109,10 @@ class Restore {
         restore_owner_(std::move(restore_owner)) {}
 
   Result<DestinationState> inspect_destination() {
+    Result<ArchiveVersion> version = read_version(members_);
+    if (!version) return version.error();
+    initial_version_ = std::move(*version);
+    if (options_.initial_version.value_or(initial_version_) != initial_version_) return make_change_error();
     size_t restore_marker_count = 0;
     size_t cluster_marker_count = 0;
     bool has_other_cluster = false;
@@ -110,7 +137,7 @@ class Restore {
       restore_marker_count += std::ranges::any_of(*keys, is_restore_marker) ? 1 : 0;
       cluster_marker_count += keys->count(cluster_key);
     }
-    if (has_other_cluster) return DestinationState::kRemains;
+    if (has_other_cluster) return DestinationState::kOtherCluster;
     if (cluster_marker_count == members_.size()) return DestinationState::kArchive;
     if (restore_marker_count == members_.size()) return DestinationState::kUnfinished;
     return cluster_marker_count > 0 ? DestinationState::kRemains : inspect_unmarked_destination();
@@ -174,14 +201,15 @@ class Restore {
 
   // Returns the damaged keys that forbid the replacement of `archive`. If there are none, it records the archive's
   // time.
-  Result<std::vector<std::string>> prepare_replacement(ObjectStore& archive) {
+  Result<std::vector<std::string>> prepare_replacement(ObjectStore& archive, DestinationState state) {
     Result<std::vector<std::string>> keys =
         options_.allows_damage ? std::vector<std::string>() : list_damaged_keys(archive);
     if (!keys || !keys->empty()) return keys;
     const Result<bool> is_known =
         record_replaced_time(archive, backup_.manifest.cluster, backup_.manifest.metadata_time);
     if (!is_known) return is_known.error();
-    is_reached_time_known_ = *is_known;
+    // A member without a marker may have lost the mirror's newest objects too.
+    is_reached_time_known_ = *is_known && state == DestinationState::kArchive;
     return keys;
   }
 
@@ -216,15 +244,30 @@ class Restore {
     const bool needs_check =
         state != DestinationState::kUnfinished && !is_reached_time_known_ && !options_.resume_after;
     const Result<void> checked = needs_check ? check_wall_clocks(backup_.manifest, wall_time) : Result<void>();
-    return checked ? replace_markers(restore_owner_) : checked;
+    if (!checked) return checked;
+    // All new markers precede the deletion of an old one, so that inspect_destination can tell each state. They also
+    // precede the comparison, so a restore that finishes after it has deleted them, and this one can change no object.
+    if (auto stored = put_markers(restore_owner_); !stored) return stored;
+    Result<ArchiveVersion> version = read_version(members_);
+    if (!version) return version.error();
+    for (size_t index = 0; index < members_.size(); ++index)
+      (*version)[index].erase(make_marker_key(restore_owner_, index));
+    if (*version == initial_version_) return delete_initial_markers(restore_owner_);
+    const Result<void> deleted = delete_restore_markers();
+    return deleted ? make_change_error() : deleted;
   }
 
   Result<void> finish_without_copies(ObjectStore& archive) {
     const Result<void> recorded = record_resume_time(archive);
-    return recorded ? mark_finished() : recorded;
+    return recorded ? delete_initial_markers(cluster_owner_) : recorded;
   }
 
-  Result<void> mark_finished() { return replace_markers(cluster_owner_); }
+  // `archive` requires this restore's markers. Without them, the objects may be those of a later, unfinished restore.
+  Result<void> mark_finished(ObjectStore& archive) {
+    if (const auto checked = archive.list_objects(kLocationMarkerPrefix); !checked) return checked.error();
+    const Result<void> stored = put_markers(cluster_owner_);
+    return stored ? delete_restore_markers() : stored;
+  }
 
   // `archive` requires the markers of an unfinished restore.
   Result<RestoredBackup> copy_objects(ObjectStore& archive, bool was_empty) {
@@ -279,20 +322,44 @@ class Restore {
     });
   }
 
-  // Writes all new markers before it deletes an old one, so that inspect_destination can tell each state. Without its
-  // markers, an earlier restore that is still running can change nothing.
-  Result<void> replace_markers(const LocationOwner& new_owner) {
+  Error make_change_error() const {
+    return make_error(ErrorCode::kUnavailable,
+                      "archive location={} has changed since this command began, and was not replaced: a node, a "
+                      "recovery or another restore has written to it",
+                      members_.front().location);
+  }
+
+  Result<void> put_markers(const LocationOwner& owner) {
     for (size_t index = 0; index < members_.size(); ++index) {
-      if (auto stored = put_marker(*members_[index].store, make_marker_key(new_owner, index)); !stored) return stored;
+      if (auto stored = put_marker(*members_[index].store, make_marker_key(owner, index)); !stored) return stored;
     }
+    return {};
+  }
+
+  Result<void> delete_restore_markers() {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      if (auto deleted = members_[index].store->delete_object(make_marker_key(restore_owner_, index)); !deleted)
+        return deleted;
+    }
+    return {};
+  }
+
+  // Stops an earlier restore that is still running, but never a later one.
+  Result<void> delete_initial_markers(const LocationOwner& kept_owner) {
     for (size_t index = 0; index < members_.size(); ++index) {
       ObjectStore& store = *members_[index].store;
-      const Result<std::set<std::string>> keys = list_marker_keys(store);
-      if (!keys) return keys.error();
-      for (const std::string& key : *keys) {
-        if (key == make_marker_key(new_owner, index)) continue;
+      for (const std::string& key : initial_version_[index]) {
+        if (!key.starts_with(kLocationMarkerPrefix) || key == make_marker_key(kept_owner, index)) continue;
         if (auto deleted = store.delete_object(key); !deleted) return deleted;
       }
+      const Result<std::set<std::string>> keys = list_marker_keys(store);
+      if (!keys) return keys.error();
+      if (keys->contains(make_marker_key(kept_owner, index))) continue;
+      // If no marker is left, a later restore had finished, and the deletion has hit the marker that it wrote.
+      const bool needs_repair = keys->empty() && store.check_mounted();
+      const Result<void> repaired =
+          needs_repair ? put_marker(store, make_marker_key(cluster_owner_, index)) : Result<void>();
+      return repaired ? make_change_error() : repaired;
     }
     return {};
   }
@@ -343,6 +410,7 @@ class Restore {
   const std::vector<ArchiveMember> members_;
   const LocationOwner restore_owner_;
   const LocationOwner cluster_owner_ = LocationOwner::make_archive(backup_.manifest.cluster);
+  ArchiveVersion initial_version_;
   std::map<std::string, uint64_t> present_sizes_;  // Of the destination's objects in the current part, by key.
   std::set<SegmentFileId> missing_files_;          // See find_missing_files.
   bool is_reached_time_known_ = false;
@@ -364,7 +432,7 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
   Restore restore(location, backup, std::move(*members), options, *restore_owner);
   const Result<DestinationState> state = restore.inspect_destination();
   if (!state) return state.error();
-  const bool has_data = *state == DestinationState::kArchive || *state == DestinationState::kRemains;
+  const bool has_data = *state != DestinationState::kEmpty && *state != DestinationState::kUnfinished;
   members = create_members(destination, runtime);
   if (!members) return members.error();
 
@@ -387,9 +455,9 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
   if (!losses) return losses.error();
   if (!losses->empty()) return RestoredBackup{.replaced_losses = std::move(*losses), .is_unchanged = true};
 
-  if (*state == DestinationState::kArchive) {
-    const auto archive = create_partitioned_object_store(std::move(*members), backup.manifest.cluster);
-    Result<std::vector<std::string>> damaged_keys = restore.prepare_replacement(*archive);
+  if (*state == DestinationState::kArchive || *state == DestinationState::kRemains) {
+    const auto archive = open_replaced_archive(std::move(*members), backup.manifest.cluster, *state);
+    Result<std::vector<std::string>> damaged_keys = restore.prepare_replacement(*archive, *state);
     if (!damaged_keys) return damaged_keys.error();
     if (!damaged_keys->empty()) return RestoredBackup{.damaged_keys = std::move(*damaged_keys), .is_unchanged = true};
     members = create_members(destination, runtime);
@@ -399,9 +467,14 @@ Result<RestoredBackup> restore_backup(ObjectStore& location, const Backup& backu
   if (auto marked = restore.mark_unfinished(*state, runtime.get_wall_time()); !marked) return marked.error();
   const auto archive = create_partitioned_object_store(std::move(*members), *restore_owner);
   Result<RestoredBackup> result = restore.copy_objects(*archive, *state == DestinationState::kEmpty);
-  if (auto marked = result && result->is_finished ? restore.mark_finished() : Result<void>(); !marked)
+  if (auto marked = result && result->is_finished ? restore.mark_finished(*archive) : Result<void>(); !marked)
     return marked.error();
   return result;
+}
+
+Result<ArchiveVersion> read_archive_version(const ArchiveOptions& archive, Runtime& runtime) {
+  const Result<std::vector<ArchiveMember>> members = create_members(archive, runtime);
+  return members ? read_version(*members) : members.error();
 }
 
 std::optional<Lineage> find_restored_lineage(const ArchiveOptions& destination, Runtime& runtime) {

@@ -6,11 +6,19 @@
 
 namespace storylog {
 
+// The keys of the markers and of the metadata in each member of an archive. A restore, a recovery and a running cluster
+// each change them.
+using ArchiveVersion = std::vector<std::set<std::string>>;
+
+// Blocks.
+Result<ArchiveVersion> read_archive_version(const ArchiveOptions& archive, Runtime& runtime);
+
 struct RestoreOptions {
   bool replaces_archive = false;  // The destination may hold an archive of the backup's cluster, or one without events.
   bool allows_damage = false;     // Finish although stored objects are missing or damaged.
   bool is_latest = false;         // The backup was given as kLatestBackupName. See find_restored_lineage.
-  std::optional<Timestamp> resume_after;  // The latest time that the lost cluster can have reached.
+  std::optional<Timestamp> resume_after;          // The latest time that the lost cluster can have reached.
+  std::optional<ArchiveVersion> initial_version;  // Of the destination when the command began. The default is the call.
 };
 
 struct RestoredBackup {
@@ -27,7 +35,8 @@ struct RestoredBackup {
 // Makes the archive that `destination` names equal to `backup`. Blocks, and only reads `location`. Returns
 // kInvalidArgument, and changes nothing, unless the destination is empty, holds an unfinished restore of any backup,
 // already equals this one, or may be replaced. So it does if the backup shows that the lost cluster's time led the wall
-// clocks, and neither the replaced archive nor `options.resume_after` says how far it got.
+// clocks, and neither the replaced archive nor `options.resume_after` says how far it got. Returns
+// kUnavailable, and replaces nothing, if the destination's version has changed by the time that it is marked.
 //
 // Invariant: while objects change, the destination has the markers of an unfinished restore in place of the cluster's,
 // so no node or command takes it for an archive. Objects that the backup lacks are deleted after all copies are made,
