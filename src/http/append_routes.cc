@@ -75,6 +75,7 @@ class AppendHandler final : public RequestHandler {
     const std::string_view text = remove_byte_order_mark(body_.get_ready_text());
     const Result<NewEvent> event = decoder_->decode_event(text);
     if (!event && !is_json_object(text)) return false;
+    has_selected_writer_ = true;
     if (event) writer_ = call_.client->get_writers().acquire_writer(call_.source, *event);
     submit_event(std::nullopt, event);
     return true;
@@ -92,7 +93,6 @@ class AppendHandler final : public RequestHandler {
       return;
     }
     has_appended_ = true;
-    if (!writer_ && !upload_writer_) create_writer(*event);
     const size_t size_bytes =
         event->payload.size() + event->kind.size() + event->run_id.size() + event->operation_id.value_or("").size();
     pending_bytes_ += size_bytes;
@@ -101,17 +101,15 @@ class AppendHandler final : public RequestHandler {
       pending_bytes_ -= size_bytes;
       schedule_step();
     };
-    if (upload_writer_) return upload_writer_->append_event(*event, call_.scope.bind(on_result));
-    writer_->append_event(*event, timeout_, call_.scope.bind(on_result));
-  }
-
-  void create_writer(const NewEvent& first_event) {
     WriterPool& pool = call_.client->get_writers();
-    if (first_event.operation_id) {
-      upload_writer_.emplace(pool, call_.source, timeout_);
-    } else {
-      writer_ = pool.acquire_exclusive_writer(call_.source);
+    // A supplied timestamp fixes the event's position, and could pass its window while it waits for a shared deadline.
+    if (!event->timestamp) {
+      if (!std::exchange(has_selected_writer_, true) && event->operation_id)
+        upload_writer_.emplace(pool, call_.source, timeout_);
+      if (upload_writer_) return upload_writer_->append_event(*event, call_.scope.bind(on_result));
     }
+    if (!writer_) writer_ = pool.acquire_exclusive_writer(call_.source);
+    writer_->append_event(*event, timeout_, call_.scope.bind(on_result));
   }
 
   void schedule_step() {
@@ -199,9 +197,10 @@ class AppendHandler final : public RequestHandler {
 
   Call& call_;
   Runtime& runtime_;
-  // The first valid event selects one of these two.
-  std::shared_ptr<StoryWriter> writer_;
+  std::shared_ptr<StoryWriter> writer_;  // Null until an event needs it.
+  // For the events without a supplied timestamp, if the first of them has an operation id.
   std::optional<UploadWriter> upload_writer_;
+  bool has_selected_writer_ = false;
   Duration timeout_;
   std::optional<RawFieldPaths> raw_paths_;
   UploadBudget::Reservation& reservation_ = call_.connection.get_reservation();

@@ -82,3 +82,18 @@ def test_repeated_otlp_export_keeps_its_order_under_a_rate_quota(cluster):
     assert send_export("2s") in (200, 503)
     assert send_export("2m") == 200
     assert list_steps(cluster) == list(range(event_count))
+
+
+def test_supplied_timestamp_does_not_wait_for_the_result_of_an_earlier_event(cluster):
+    api = HttpClient(cluster)
+    cluster.run_client_command("story", "create", "lab/story", "--acceptance-window=1m")
+    api.send_request(make_story_url("lab", "events?timeout=60s"), make_event(0))
+
+    def generate_body():
+        for step in (1, 2):
+            yield encode_lines([make_event(step) | {"timestamp": time.time_ns()}])
+            time.sleep(1)
+
+    with pause_keepers(cluster):
+        results = api.send_request(make_story_url("lab", "events?timeout=3s"), generate_body(), 504).records
+    assert len(results) == 2 and not any("an earlier one timed out" in result["message"] for result in results)
