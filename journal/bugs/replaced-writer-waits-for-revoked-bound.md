@@ -13,3 +13,4 @@ The request still has the old bound, so the fence itself is unchanged.
 A writer whose claim was lost and that nobody has taken therefore still waits for its bound.
 
 **Test.** `ClaimLossTest.LostFencePermitsNoEventAfterTheNextTake` now requires `LEASE_LOST` within 5 s.
+`KnownIssueWriterOfALostClaimIsRefusedAtOnceWithoutALaterTake` expects the remaining wait.

@@ -1,4 +1,6 @@
 // Claims whose steps are lost with the keepers' logs or the mergers' files.
+#include <gtest/gtest-spi.h>
+
 #include <list>
 
 #include "schema/merger_messages.h"
@@ -127,6 +129,25 @@ TEST_P(ClaimLossTest, LostFencePermitsNoEventAfterTheNextTake) {
   // The previous events had an unanswered attempt, on a connection from before the loss.
   EXPECT_THAT(append_events(former_writers), testing::Each(ErrorCode::kLeaseLost));
   EXPECT_LT(simulator.get_time() - start, 5s);  // Their revoked bound is later.
+}
+
+// See journal/bugs/replaced-writer-waits-for-revoked-bound.md.
+TEST_P(ClaimLossTest, KnownIssueWriterOfALostClaimIsRefusedAtOnceWithoutALaterTake) {
+  claim_id = "fenced";
+  const ClaimResult take = take_claim(first, "first", {.lease = 1min});
+  StoryWriter writer(first, kStory, {.timeout = 1min, .claim = ClaimHolder{claim_id, "first", take->generation}});
+  const auto append_event = [&] {
+    std::optional<AppendResult> result;
+    writer.append_event({}, [&](const AppendResult& appended) { result = appended; });
+    simulator.run_until([&] { return result.has_value(); });
+    return result.value();
+  };
+  ASSERT_TRUE(append_event());
+  lose_all_logs();
+  const Timestamp start = simulator.get_time();
+  ASSERT_FALSE(append_event());
+  ASSERT_EQ(append_event().error().code, ErrorCode::kLeaseLost);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(simulator.get_time() - start, 5s), "5s");
 }
 
 TEST_P(ClaimLossTest, FencedWriterOfASurvivingClaimContinuesAfterALoss) {
