@@ -6,6 +6,7 @@
 
 #include "core/settings.h"
 #include "core/units.h"
+#include "storage/streamed_content.h"
 
 namespace storylog {
 
@@ -27,6 +28,8 @@ struct MergerOptions {
   uint64_t ids_per_second_per_slice = 25'000;
   uint64_t max_ids_per_slice = uint64_t{1} << 32;  // Id files of 157 GB.
   Duration max_id_upload_interval = 3h;            // Only tests change it.
+  // A larger segment is copied and verified in parts. Only tests lower it from kMaxResidentBytes.
+  uint64_t max_resident_segment_bytes = kMaxResidentBytes;
 
   uint64_t permanent_pack_bytes = 32 * kMiB;
   uint64_t migration_bytes_per_second = 20 * kMiB;  // Of each owner's packs of shared objects.

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "storage/streamed_content.h"
 #include "storylog/result.h"
 
 namespace storylog {
@@ -58,6 +59,11 @@ class ObjectStore {
   // On success the store claims that the object is durable. Some servers lose or truncate it nevertheless if their
   // power fails soon afterwards, so a caller reads it back later, before it deletes the source.
   virtual Result<void> put_object(const std::string& key, std::string_view content) = 0;
+  // Like put_object. A store that is not in memory overrides it, and holds one chunk at a time.
+  virtual Result<void> put_streamed_object(const std::string& key, const StreamedContent& content) {
+    const Result<std::string> bytes = content.read_range(0, content.size_bytes);
+    return bytes ? put_object(key, *bytes) : bytes.error();
+  }
   // Returns how many attempts of put_object have so far been repeated although the server may still execute them.
   // It does not block.
   virtual uint64_t get_abandoned_put_count() const { return 0; }

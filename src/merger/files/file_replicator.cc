@@ -9,6 +9,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kHolderSuspension = 2s;
+// A holder verifies the whole file before it confirms the last part.
+constexpr uint64_t kMinVerifiedBytesPerSecond = 64 * kMiB;
 
 }  // namespace
 
@@ -16,8 +18,11 @@ struct FileReplicator::Transfer {
   SharedBytes content;
   SharedBytes last_part;  // The trailer, or all of a small file.
   SegmentFileTable table;
+  StoredPrefixPointer prefix;  // If set, it precedes `content`.
   std::optional<Error> error;
   uint64_t id = 0;
+
+  uint64_t get_prefix_bytes() const { return prefix ? prefix->get_size_bytes() : 0; }
 };
 
 void FileReplicator::store_file(SegmentFileDraft draft, const Callback<StoredFile>& callback) {
@@ -39,8 +44,9 @@ void FileReplicator::store_two_copies(SegmentFileDraft draft, const Callback<Sto
                        Error{ErrorCode::kUnavailable, "mergers on two machines are not available"});
   }
   assign_location(draft.table, SegmentFileId{context_.runtime.generate_random()}, {holders[0].disk, holders[1].disk});
-  const auto transfer = std::make_shared<Transfer>(Transfer{
-      SharedBytes(std::move(draft.content)), SharedBytes(encode_file_trailer(draft.table)), std::move(draft.table)});
+  const auto transfer = std::make_shared<Transfer>(Transfer{SharedBytes(std::move(draft.content)),
+                                                            SharedBytes(encode_file_trailer(draft.table)),
+                                                            std::move(draft.table), std::move(draft.prefix)});
   send_file(transfer, holders, [this, transfer, callback] {
     // A status that was collected during the transfer has not covered the file.
     if (!transfer->error && directory_.share_failure_domain(transfer->table.holders))
@@ -55,7 +61,7 @@ void FileReplicator::store_two_copies(SegmentFileDraft draft, const Callback<Sto
 void FileReplicator::send_file(const std::shared_ptr<Transfer>& transfer, const std::vector<NodeRecord>& holders,
                                Task on_done) {
   transfer->id = context_.runtime.generate_random();
-  if (transfer->content.size() <= kMaxWholeFileBytes &&
+  if (!transfer->prefix && transfer->content.size() <= kMaxWholeFileBytes &&
       transfer->content.size() + transfer->last_part.size() <= kMaxFileTransferBytes) {
     transfer->last_part = SharedBytes(std::string(transfer->content.view()).append(transfer->last_part.view()));
     transfer->content = {};
@@ -90,10 +96,26 @@ std::vector<NodeRecord> FileReplicator::choose_holders() {
 
 void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
                                 const Task& on_done) {
-  const WriteFilePartRequest request{transfer->table.file, offset, offset == transfer->content.size(),
+  const uint64_t prefix_bytes = transfer->get_prefix_bytes();
+  if (offset >= prefix_bytes) {
+    const SharedBytes part = transfer->content.substr(offset - prefix_bytes, kMaxFileTransferBytes);
+    return send_part(transfer, holder, offset, part.empty() ? transfer->last_part : part, on_done);
+  }
+  const ByteRange range{offset, std::min(kMaxFileTransferBytes, prefix_bytes - offset)};
+  local_files_.read_prefix(transfer->prefix, range, [=, this](Result<std::string> part) {
+    if (part) return send_part(transfer, holder, offset, SharedBytes(std::move(*part)), on_done);
+    transfer->error = part.error();
+    on_done();
+  });
+}
+
+void FileReplicator::send_part(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
+                               const SharedBytes& part, const Task& on_done) {
+  const WriteFilePartRequest request{transfer->table.file, offset,
+                                     offset == transfer->get_prefix_bytes() + transfer->content.size(),
                                      holder.incarnation, transfer->id};
-  const SharedBytes part =
-      request.is_last ? transfer->last_part : transfer->content.substr(offset, kMaxFileTransferBytes);
+  const Duration timeout =
+      kMergerCallTimeout + std::chrono::seconds(request.is_last ? offset / kMinVerifiedBytesPerSecond : 0);
   const auto on_written = [=, this, is_last = request.is_last](const Result<void>& written) {
     if (written && !is_last) return send_parts(transfer, holder, offset + part.size(), on_done);
     if (!written) {
@@ -103,22 +125,22 @@ void FileReplicator::send_parts(const std::shared_ptr<Transfer>& transfer, const
     }
     on_done();
   };
-  if (holder.disk == context_.self.disk) return write_local_part(request, part, on_written);
-  context_.get_rpc_client().call(
-      holder.address, request, part, kMergerCallTimeout,
-      [on_written](const Result<EmptyReply>& reply) { on_written(reply ? Result<void>() : reply.error()); });
+  if (holder.disk == context_.self.disk) return write_local_part(request, part, timeout, on_written);
+  context_.get_rpc_client().call(holder.address, request, part, timeout, [on_written](const Result<EmptyReply>& reply) {
+    on_written(reply ? Result<void>() : reply.error());
+  });
 }
 
 // Has the timeout of a remote write, so that a merger whose disk hangs chooses other holders.
-void FileReplicator::write_local_part(const WriteFilePartRequest& request, const SharedBytes& part,
+void FileReplicator::write_local_part(const WriteFilePartRequest& request, const SharedBytes& part, Duration timeout,
                                       Callback<void> callback) {
   const auto finish_write = [pending_callback =
                                  std::make_shared<Callback<void>>(std::move(callback))](const Result<void>& written) {
     if (*pending_callback) std::exchange(*pending_callback, nullptr)(written);
   };
   local_files_.write_part(request, part, finish_write);
-  context_.session.schedule_task(kMergerCallTimeout, [finish_write] {
-    finish_write(make_error(ErrorCode::kUnavailable, "a write has not finished within {}", kMergerCallTimeout));
+  context_.session.schedule_task(timeout, [finish_write, timeout] {
+    finish_write(make_error(ErrorCode::kUnavailable, "a write has not finished within {}", timeout));
   });
 }
 

@@ -42,7 +42,10 @@ class FileReplicator {
   void send_file(const std::shared_ptr<Transfer>& transfer, const std::vector<NodeRecord>& holders, Task on_done);
   void send_parts(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
                   const Task& on_done);
-  void write_local_part(const WriteFilePartRequest& request, const SharedBytes& part, Callback<void> callback);
+  void send_part(const std::shared_ptr<Transfer>& transfer, const NodeRecord& holder, uint64_t offset,
+                 const SharedBytes& part, const Task& on_done);
+  void write_local_part(const WriteFilePartRequest& request, const SharedBytes& part, Duration timeout,
+                        Callback<void> callback);
 
   const MergerContext& context_;
   MergerDirectory& directory_;

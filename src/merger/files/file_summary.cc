@@ -61,10 +61,15 @@ std::string make_summary_key(const Extent& extent) {
   return extent.is_pack() ? make_pack_key(extent, kSummarySuffix) : make_summary_key(extent.file);
 }
 
-Result<std::string> encode_file_summary(const SegmentFileTable& table, std::string_view content) {
+Result<std::string> encode_file_summary(const SegmentFileTable& table, std::string_view content,
+                                        uint64_t omitted_bytes) {
   FileSummary summary{.entries = table.entries};
   for (const SegmentFileEntry& entry : table.entries) {
-    const std::string_view segment = content.substr(0, entry.extent.bytes.size_bytes);
+    const uint64_t offset = std::exchange(omitted_bytes, 0);
+    const std::string_view segment = content.substr(0, entry.extent.bytes.size_bytes - offset);
+    const auto read_section = [&](ByteRange range) {
+      return get_section(segment, {range.offset - offset, range.size_bytes});
+    };
     content.remove_prefix(segment.size());
     std::string& id_sections = summary.id_sections.emplace_back();
     if (entry.extent.level > 0) {
@@ -72,9 +77,9 @@ Result<std::string> encode_file_summary(const SegmentFileTable& table, std::stri
       continue;
     }
     const Result<SegmentIndex> index =
-        decode_segment_index(get_section(segment, get_index_range(entry.extent)), entry.story, entry.extent);
+        decode_segment_index(read_section(get_index_range(entry.extent)), entry.story, entry.extent);
     if (!index) return index.error();
-    for (const IdSection& section : index->id_sections) id_sections.append(get_section(segment, section.bytes));
+    for (const IdSection& section : index->id_sections) id_sections.append(read_section(section.bytes));
   }
   const std::string sealed = seal_record(summary);
   return std::string(view_bytes(uint64_t{sealed.size()})) + sealed;

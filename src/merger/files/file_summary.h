@@ -25,8 +25,10 @@ struct FileSummary {
 std::string make_summary_key(SegmentFileId file);
 std::string make_summary_key(const Extent& extent);
 
-// `content` holds the entries of `table` in their order, without gaps.
-Result<std::string> encode_file_summary(const SegmentFileTable& table, std::string_view content);
+// `content` holds the entries of `table` in their order, without gaps. It lacks the first `omitted_bytes`, which are
+// blocks of the first entry.
+Result<std::string> encode_file_summary(const SegmentFileTable& table, std::string_view content,
+                                        uint64_t omitted_bytes = 0);
 Result<void> write_file_summary(ObjectStore& store, const SegmentFileTable& table, std::string_view content);
 
 // Both return kDataLoss if the summary is missing or damaged.

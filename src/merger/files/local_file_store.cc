@@ -149,6 +149,28 @@ void LocalFileStore::remove_file(SegmentFileId file) {
   write_pool_->submit_job([this, file] { directory_.remove_file(file); }, [] {});
 }
 
+void LocalFileStore::create_prefix(const Callback<std::shared_ptr<StoredPrefix>>& callback) {
+  write_pool_->compute_result(
+      [this, id = SegmentFileId{context_.runtime.generate_random()}] { return directory_.create_prefix(id); },
+      callback);
+}
+
+void LocalFileStore::open_prefix(const Extent& extent, const Callback<std::shared_ptr<StoredPrefix>>& callback) {
+  read_pool_->compute_result([this, extent] { return directory_.open_prefix(extent); }, callback);
+}
+
+void LocalFileStore::write_prefix(const std::shared_ptr<StoredPrefix>& prefix, std::string bytes,
+                                  const Callback<void>& callback) {
+  if (const Result<void> reserved = reserve_space(bytes.size()); !reserved)
+    return post_result(context_.runtime, callback, reserved);
+  write_pool_->compute_result([prefix, bytes = std::move(bytes)] { return prefix->write_bytes(bytes); }, callback);
+}
+
+void LocalFileStore::read_prefix(const StoredPrefixPointer& prefix, ByteRange range,
+                                 const Callback<std::string>& callback) {
+  read_pool_->compute_result([prefix, range] { return prefix->read_range(range.offset, range.size_bytes); }, callback);
+}
+
 void LocalFileStore::load_upload_table(SegmentFileId file,
                                        const Callback<std::pair<SegmentFileTable, uint64_t>>& callback) {
   const auto load_table = [this, file]() -> Result<std::pair<SegmentFileTable, uint64_t>> {
@@ -218,11 +240,7 @@ bool LocalFileStore::is_receiving_file(SegmentFileId file) const {
   return entry != last_part_times_.end() && entry->first.file == file;
 }
 
-Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uint64_t size_bytes) {
-  if (request.incarnation != context_.self.incarnation)
-    return make_error(ErrorCode::kUnavailable, "{} has restarted since it was chosen as a holder", context_.self.name);
-  if (mergers_.is_leaving())
-    return make_error(ErrorCode::kUnavailable, "{} is draining or was removed", context_.self.name);
+Result<void> LocalFileStore::reserve_space(uint64_t size_bytes) {
   if (available_bytes_ < size_bytes + context_.options.disk_reserve_bytes) {
     STORYLOG_COVER("merger.disk_full");
     return make_error(ErrorCode::kOverloaded, "the disk of {} is full: available_bytes={}, node.disk_reserve_bytes={}",
@@ -230,6 +248,15 @@ Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uin
   }
   available_bytes_ -= size_bytes;
   admitted_bytes_ += size_bytes;
+  return {};
+}
+
+Result<void> LocalFileStore::admit_part(const WriteFilePartRequest& request, uint64_t size_bytes) {
+  if (request.incarnation != context_.self.incarnation)
+    return make_error(ErrorCode::kUnavailable, "{} has restarted since it was chosen as a holder", context_.self.name);
+  if (mergers_.is_leaving())
+    return make_error(ErrorCode::kUnavailable, "{} is draining or was removed", context_.self.name);
+  if (auto reserved = reserve_space(size_bytes); !reserved) return reserved;
   last_part_times_[get_partial_file(request)] = context_.get_monotonic_time();
   return {};
 }

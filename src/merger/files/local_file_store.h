@@ -63,6 +63,12 @@ class LocalFileStore {
   void list_stored_files(const Callback<std::vector<SegmentFileId>>& callback);
   void remove_file(SegmentFileId file);
 
+  // As in SegmentDirectory and StoredPrefix. The writes of one prefix must not overlap.
+  void create_prefix(const Callback<std::shared_ptr<StoredPrefix>>& callback);
+  void open_prefix(const Extent& extent, const Callback<std::shared_ptr<StoredPrefix>>& callback);
+  void write_prefix(const std::shared_ptr<StoredPrefix>& prefix, std::string bytes, const Callback<void>& callback);
+  void read_prefix(const StoredPrefixPointer& prefix, ByteRange range, const Callback<std::string>& callback);
+
   // The copies of archive objects that a release before 0.5.0 has left. read_ranges serves these too.
   const std::set<SegmentFileId>& get_upload_copies() const { return upload_copies_; }
   // Yields the table and the size of the copy, or kDataLoss if the table is damaged.
@@ -76,6 +82,7 @@ class LocalFileStore {
   void add_file(SegmentFileTable table);
   Result<void> validate_disk(DiskId disk) const;
   bool is_receiving_file(SegmentFileId file) const;
+  Result<void> reserve_space(uint64_t size_bytes);
   Result<void> admit_part(const WriteFilePartRequest& request, uint64_t size_bytes);
   void add_committed_file(const WriteFilePartRequest& request, SegmentFileTable table, std::string_view attachment);
   void read_small_file(const SegmentFileTable& table, const std::vector<ByteRange>& ranges,

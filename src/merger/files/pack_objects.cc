@@ -27,14 +27,15 @@ EncodedUpload finish_pack(SegmentFileDraft draft, uint8_t generation, SegmentFil
 
 EncodedUpload encode_pack(const StoryDescriptor& story, std::span<const Extent> sources,
                           std::vector<EncodedSegment> segments, uint8_t generation, SegmentFileId file,
-                          std::vector<TimeRange> abandoned_ranges) {
+                          std::vector<TimeRange> abandoned_ranges, const StoredPrefixPointer& prefix) {
   STORYLOG_CHECK(!sources.empty() && sources.size() == segments.size() && generation > 0);
+  STORYLOG_CHECK(!prefix || segments.size() == 1);
   SegmentFileDraft draft{.table = {.stories = {story}, .abandoned_ranges = std::move(abandoned_ranges)}};
   {
     const EncodedSegment joined =
         segments.size() == 1 ? std::move(segments.front()) : concatenate_segments(std::exchange(segments, {}));
     draft.content.reserve(joined.bytes.size() + 4 * kKiB);  // The trailer must not cause another copy.
-    draft.add_segment(joined);
+    prefix ? draft.add_streamed_segment({prefix, joined}) : draft.add_segment(joined);
   }
   inherit_source_state(draft.table.entries.front().extent, sources);
   return finish_pack(std::move(draft), generation, file);
@@ -47,30 +48,35 @@ EncodedUpload encode_manifest_pack(const Manifest& manifest, SegmentFileId file)
 }
 
 EncodedUpload encode_upload(SegmentFileDraft draft) {
-  Result<std::string> summary = encode_file_summary(draft.table, draft.content);
+  Result<std::string> summary = encode_file_summary(draft.table, draft.content, draft.get_prefix_bytes());
   STORYLOG_CHECK(summary.has_value(), "cannot summarize file={:016x}: {}", draft.table.file, summary.error());
   draft.content += encode_file_trailer(draft.table);
-  return {std::move(draft.table), std::move(draft.content), std::move(*summary)};
+  return {std::move(draft.table), std::move(draft.content), std::move(*summary), std::move(draft.prefix)};
 }
 
 Result<void> write_upload(ObjectStore& store, const EncodedUpload& upload) {
-  const Result<void> stored = store.put_object(make_archive_key(upload.get_first_extent()), upload.bytes);
+  const std::string key = make_archive_key(upload.get_first_extent());
+  const Result<void> stored = upload.prefix ? store.put_streamed_object(key, upload.prefix->make_content(upload.bytes))
+                                            : store.put_object(key, upload.bytes);
   return stored ? store.put_object(make_summary_key(upload.get_first_extent()), upload.summary_bytes) : stored;
 }
 
 UploadDigest compute_upload_digest(const EncodedUpload& upload) {
   const Extent& extent = upload.get_first_extent();
+  const uint64_t size_bytes = (upload.prefix ? upload.prefix->get_size_bytes() : 0) + upload.bytes.size();
+  const uint64_t hash = upload.prefix ? upload.prefix->compute_hash(upload.bytes) : compute_hash64(upload.bytes);
   return {upload.table,
-          {{{make_archive_key(extent), upload.bytes.size()}, compute_hash64(upload.bytes)},
+          {{{make_archive_key(extent), size_bytes}, hash},
            {{make_summary_key(extent), upload.summary_bytes.size()}, compute_hash64(upload.summary_bytes)}}};
 }
 
 Result<void> verify_upload(ObjectStore& store, std::span<const UploadDigest::Object> objects) {
   for (const auto& [object, hash] : objects) {
     if (auto evicted = store.evict_cached_object(object.key); !evicted) return evicted;
-    const Result<std::string> bytes = store.read_object(object.key, 0, object.size_bytes);
-    if (!bytes && bytes.error().code == ErrorCode::kNotFound) return Error{ErrorCode::kDataLoss, bytes.error().message};
-    if (auto valid = bytes ? verify_checksum(object.key, *bytes, hash) : bytes.error(); !valid) return valid;
+    const StreamedContent content{object.size_bytes, std::bind_front(&ObjectStore::read_object, &store, object.key)};
+    Result<void> valid = verify_streamed_checksum(object.key, content, hash);
+    if (!valid && valid.error().code == ErrorCode::kNotFound) return Error{ErrorCode::kDataLoss, valid.error().message};
+    if (!valid) return valid;
   }
   return {};
 }

@@ -16,15 +16,16 @@ struct EncodedUpload {
   SegmentFileTable table;
   std::string bytes;
   std::string summary_bytes;
+  StoredPrefixPointer prefix;  // If set, it precedes `bytes`.
 
   const Extent& get_first_extent() const { return table.entries.front().extent; }
 };
 
 // Joins the contiguous, verified `segments`, whose extents are `sources`. The pack inherits the sources' loss and their
-// highest id floor. Requires that all or none of them are lost.
+// highest id floor. Requires that all or none of them are lost. `prefix` is that of a single StreamedSegment.
 EncodedUpload encode_pack(const StoryDescriptor& story, std::span<const Extent> sources,
                           std::vector<EncodedSegment> segments, uint8_t generation, SegmentFileId file,
-                          std::vector<TimeRange> abandoned_ranges = {});
+                          std::vector<TimeRange> abandoned_ranges = {}, const StoredPrefixPointer& prefix = nullptr);
 EncodedUpload encode_manifest_pack(const Manifest& manifest, SegmentFileId file);
 // Requires a finished `draft` with at least one entry and with its location.
 EncodedUpload encode_upload(SegmentFileDraft draft);

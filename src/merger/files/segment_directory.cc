@@ -83,6 +83,20 @@ Result<SegmentFileTable> SegmentDirectory::commit_file(PartialFile partial) cons
   return table;
 }
 
+Result<std::shared_ptr<StoredPrefix>> SegmentDirectory::create_prefix(SegmentFileId unique_id) const {
+  const std::string path = get_temporary_path({unique_id});
+  const Result<std::shared_ptr<File>> handle = file_system_.open_file(path, OpenMode::kTruncate);
+  if (!handle) return handle.error();
+  remove_path(path);
+  return std::make_shared<StoredPrefix>(*handle, 0);
+}
+
+Result<std::shared_ptr<StoredPrefix>> SegmentDirectory::open_prefix(const Extent& extent) const {
+  const Result<std::shared_ptr<File>> handle = open_file(extent.file);
+  if (!handle) return handle.error();
+  return std::make_shared<StoredPrefix>(*handle, extent.bytes.offset);
+}
+
 Result<std::string> SegmentDirectory::read_ranges(SegmentFileId file, const std::vector<ByteRange>& ranges) const {
   const Result<std::shared_ptr<File>> handle = open_file(file);
   return handle ? read_byte_ranges(ranges, make_reader(**handle)) : handle.error();

@@ -34,6 +34,11 @@ class SegmentDirectory {
   // Verifies the written parts, and makes them durable under the file's name.
   Result<SegmentFileTable> commit_file(PartialFile partial) const;
 
+  // Returns an empty prefix in a file without a name. `unique_id` must differ from the id of every other file.
+  Result<std::shared_ptr<StoredPrefix>> create_prefix(SegmentFileId unique_id) const;
+  // Returns an empty prefix that starts at `extent`, for StoredPrefix::add_bytes.
+  Result<std::shared_ptr<StoredPrefix>> open_prefix(const Extent& extent) const;
+
   // Returns the concatenation of `ranges`. A missing or truncated file is kDataLoss.
   Result<std::string> read_ranges(SegmentFileId file, const std::vector<ByteRange>& ranges) const;
   Result<SegmentFileTable> verify_file(SegmentFileId file) const;

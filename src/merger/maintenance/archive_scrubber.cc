@@ -4,6 +4,7 @@
 
 #include "core/logging.h"
 #include "merger/catalog/expiry.h"
+#include "merger/files/segment_streaming.h"
 #include "merger/ids/id_notifier.h"
 #include "merger/maintenance/scrub_pace.h"
 #include "metadata/keys.h"
@@ -179,9 +180,8 @@ void ArchiveScrubber::run_check(const Check& check, Checks& queue) {
       handle_result(check, manifest ? Result<void>() : manifest.error(), queue);
     });
   }
-  tiers_.fetcher.fetch_segment(check.story, extent, [=, this, &queue](const Result<EncodedSegment>& segment) {
-    handle_result(check, segment ? Result<void>() : segment.error(), queue);
-  });
+  verify_stored_segment(tiers_, check.story, extent,
+                        [=, this, &queue](const Result<void>& verified) { handle_result(check, verified, queue); });
 }
 
 void ArchiveScrubber::expand_check(const Check& check, const std::vector<Extent>& extents, Checks& queue) {

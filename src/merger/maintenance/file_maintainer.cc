@@ -5,6 +5,7 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/files/segment_streaming.h"
 #include "runtime/concurrent_loop.h"
 #include "schema/mirror_messages.h"
 
@@ -126,7 +127,13 @@ std::vector<SegmentMove> FileMaintainer::plan_moves(const MaintenanceBatch& batc
       if (descriptors.contains(story)) table.stories.push_back(*descriptors.at(story));
       if (id_expiries.contains(story)) table.id_expiries.push_back({story, id_expiries.at(story)});
     }
-    moves.push_back({std::move(sources), table});
+    // A streamed segment is moved alone.
+    std::erase_if(sources, [&](const SegmentFileEntry& source) {
+      const bool is_streamed = needs_streaming(tiers_.options, source.extent);
+      if (is_streamed) moves.push_back({{source}, table});
+      return is_streamed;
+    });
+    if (!sources.empty()) moves.push_back({std::move(sources), table});
   }
   return moves;
 }

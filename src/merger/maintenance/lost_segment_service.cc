@@ -8,6 +8,7 @@
 #include "merger/catalog/catalog_edits.h"
 #include "merger/catalog/manifest_rebuild.h"
 #include "merger/files/pack_objects.h"
+#include "merger/files/segment_streaming.h"
 #include "merger/ids/id_notifier.h"
 #include "merger/maintenance/loss_notification.h"
 #include "metadata/keys.h"
@@ -96,11 +97,7 @@ void LostSegmentService::check_segment(StoryId story, const Extent& extent, bool
     ids_.read_ids(story, extent,
                   [callback](const Result<IdLocationsPointer>& ids) { callback(ids ? Result<void>() : ids.error()); });
   };
-  if (verifies_events) {
-    return tiers_.fetcher.fetch_segment(story, extent, [callback](const Result<EncodedSegment>& segment) {
-      callback(segment ? Result<void>() : segment.error());
-    });
-  }
+  if (verifies_events) return verify_stored_segment(tiers_, story, extent, callback);
   if (extent.is_archived()) return read_ids();
   tiers_.fetcher.fetch_ranges<SegmentIndex>(
       extent, {get_index_range(extent)},

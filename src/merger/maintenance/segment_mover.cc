@@ -3,6 +3,7 @@
 #include "core/coverage.h"
 #include "core/logging.h"
 #include "merger/catalog/catalog_edits.h"
+#include "merger/files/segment_streaming.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/segment_writer.h"
 
@@ -43,12 +44,22 @@ SegmentFileDraft join_segments(const SegmentMove& move, std::vector<std::optiona
   return draft;
 }
 
+SegmentFileDraft copy_streamed_segment(const SegmentMove& move, const StreamedSegment& segment) {
+  SegmentFileDraft draft{.table = move.table};
+  const Extent& source = move.sources.front().extent;
+  draft.add_streamed_segment(segment, source.file);
+  inherit_source_state(draft.table.entries.front().extent, {&source, 1});
+  draft.finish_content();
+  return draft;
+}
+
 }  // namespace
 
 struct SegmentMover::Operation {
   SegmentMove move;
   Catalog::RecordsCallback callback;
   std::vector<std::optional<EncodedSegment>> segments;
+  std::optional<StreamedSegment> streamed_segment;
   std::optional<Error> fetch_error;
 };
 
@@ -74,6 +85,8 @@ void SegmentMover::probe_catalog(const std::shared_ptr<Operation>& operation) {
 }
 
 void SegmentMover::fetch_sources(const std::shared_ptr<Operation>& operation) {
+  const std::vector<SegmentFileEntry>& sources = operation->move.sources;
+  if (sources.size() == 1 && needs_streaming(tiers_.options, sources.front().extent)) return stream_source(operation);
   operation->segments.resize(operation->move.sources.size());
   run_concurrent_loop(tiers_.runtime, operation->segments.size(), kFetchConcurrency,
                       std::bind_front(&SegmentMover::fetch_source, this, operation),
@@ -93,6 +106,18 @@ void SegmentMover::fetch_source(const std::shared_ptr<Operation>& operation, siz
                                });
 }
 
+void SegmentMover::stream_source(const std::shared_ptr<Operation>& operation) {
+  const SegmentFileEntry& source = operation->move.sources.front();
+  fetch_streamed_segment(tiers_, source.story, source.extent, [this, operation](Result<StreamedSegment> segment) {
+    if (segment) {
+      operation->streamed_segment = std::move(*segment);
+    } else {
+      operation->fetch_error = segment.error();
+    }
+    store_copies(operation);
+  });
+}
+
 void SegmentMover::store_copies(const std::shared_ptr<Operation>& operation) {
   if (operation->fetch_error) STORYLOG_LOG(kError, "cannot move a segment: {}", *operation->fetch_error);
   const auto on_stored = [this, operation](const Result<StoredFile>& file) {
@@ -100,13 +125,15 @@ void SegmentMover::store_copies(const std::shared_ptr<Operation>& operation) {
     STORYLOG_LOG(kWarning, "cannot store moved segments: {}", file.error());
     operation->callback({});
   };
-  copy_pool_->compute_result([operation] { return join_segments(operation->move, std::move(operation->segments)); },
-                             [this, on_stored](SegmentFileDraft draft) {
-                               if (draft.table.entries.empty())
-                                 return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
-                               STORYLOG_COVER("merger.move_sources_read");
-                               tiers_.replicator.store_two_copies(std::move(draft), on_stored);
-                             });
+  const auto make_draft = [operation] {
+    return operation->streamed_segment ? copy_streamed_segment(operation->move, *operation->streamed_segment)
+                                       : join_segments(operation->move, std::move(operation->segments));
+  };
+  copy_pool_->compute_result(make_draft, [this, on_stored](SegmentFileDraft draft) {
+    if (draft.table.entries.empty()) return on_stored(Error{ErrorCode::kUnavailable, "no source is readable"});
+    STORYLOG_COVER("merger.move_sources_read");
+    tiers_.replicator.store_two_copies(std::move(draft), on_stored);
+  });
 }
 
 void SegmentMover::publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback) {

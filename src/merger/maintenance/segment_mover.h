@@ -30,6 +30,7 @@ class SegmentMover {
   void probe_catalog(const std::shared_ptr<Operation>& operation);
   void fetch_sources(const std::shared_ptr<Operation>& operation);
   void fetch_source(const std::shared_ptr<Operation>& operation, size_t index, const Task& on_done);
+  void stream_source(const std::shared_ptr<Operation>& operation);
   void store_copies(const std::shared_ptr<Operation>& operation);
   void publish_copies(const SegmentFileTable& table, const Catalog::RecordsCallback& callback);
   // Repeats the update for the stories that it omits.

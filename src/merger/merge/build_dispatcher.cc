@@ -15,6 +15,7 @@ constexpr Duration kProbeDelay = 15s;
 // A build that takes this many times as long as a large one has a slow builder or holder, and is given to another.
 constexpr int kStragglerFactor = 8;
 constexpr Duration kMinStragglerTimeout = 20s;
+constexpr size_t kMaxCancelledRangeCount = 16384;  // Another owner may merge them, and then nothing removes them.
 // A slower build is cut short, which wastes the pages in flight, and lets the pollers start a second owner.
 constexpr Duration kTargetBuildDuration = 15s;
 constexpr uint64_t kMinTargetBytes = kMiB;
@@ -45,8 +46,12 @@ const NodeRecord* BuildDispatcher::find_least_loaded_builder() const {
 
 BuildId BuildDispatcher::start_build(const NodeRecord& builder, std::vector<PendingRange> pending_ranges) {
   const BuildId id{++last_build_.value};
-  const Build& build =
+  Build& build =
       builds_[id] = {builder.disk, {std::move(pending_ranges)}, tiers_.get_monotonic_time(), straggler_timeout_};
+  for (const PendingRange& range : build.request.pending_ranges) {
+    if (const auto cancelled = cancelled_durations_.extract({range.story.id, range.start}))
+      build.min_straggler_timeout = std::max(build.min_straggler_timeout, 2 * cancelled.mapped());
+  }
   if (builder.disk != tiers_.self.disk) STORYLOG_COVER("merger.build_delegated");
   tiers_.get_rpc_client().call(builder.address, build.request, kBuildTimeout,
                                [this, id](const Result<BuildSegmentsReply>& reply) { finish_build(id, reply); });
@@ -126,7 +131,12 @@ void BuildDispatcher::update_target_bytes(const BuildSegmentsReply& reply, Durat
 void BuildDispatcher::cancel_stragglers() {
   std::vector<BuildId> ids;
   for (const auto& [id, build] : builds_) {
-    if (tiers_.get_monotonic_time() - build.start_time > build.straggler_timeout) ids.push_back(id);
+    const Duration duration = tiers_.get_monotonic_time() - build.start_time;
+    if (duration <= std::max(build.straggler_timeout, build.min_straggler_timeout)) continue;
+    ids.push_back(id);
+    if (cancelled_durations_.size() >= kMaxCancelledRangeCount) cancelled_durations_.clear();
+    for (const PendingRange& range : build.request.pending_ranges)
+      cancelled_durations_[{range.story.id, range.start}] = duration;
   }
   // All links may have become slow, so the next attempts are limited only if another build is fast.
   if (!ids.empty()) straggler_timeout_ = Duration::max();

@@ -35,6 +35,7 @@ class BuildDispatcher {
     BuildSegmentsRequest request;
     MonotonicTime start_time;
     Duration straggler_timeout;
+    Duration min_straggler_timeout{};
   };
 
   size_t count_builds(const NodeRecord& builder) const;
@@ -49,6 +50,9 @@ class BuildDispatcher {
   Tiers& tiers_;
   Handler on_finished_;
   std::map<BuildId, Build> builds_;
+  // Of the ranges whose last build was cancelled as a straggler, by story and start. Such a range may be far larger
+  // than the others, because it cannot end among equal timestamps.
+  std::map<std::pair<StoryId, Timestamp>, Duration> cancelled_durations_;
   BuildId last_build_;
   Duration straggler_timeout_ = Duration::max();  // For new builds.
   uint64_t target_bytes_ = kTargetBuildBytes;

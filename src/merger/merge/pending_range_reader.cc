@@ -13,7 +13,7 @@ constexpr uint32_t kPageBytes = 512 * kKiB;
 }  // namespace
 
 PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pending_range, Budget consume_budget,
-                                       Callback<PendingRangeContent> callback)
+                                       size_t max_held_bytes, Sink sink, Callback<PendingRangeContent> callback)
     : reader_(session, pending_range.story,
               ReplayOptions{.start = std::clamp(pending_range.story.created_at, pending_range.start, pending_range.end),
                             .end = pending_range.end,
@@ -24,6 +24,8 @@ PendingRangeReader::PendingRangeReader(Session& session, const PendingRange& pen
                             .skip_lost = true}),
       content_{pending_range.story.id, pending_range.start, pending_range.end},
       consume_budget_(std::move(consume_budget)),
+      max_held_bytes_(max_held_bytes),
+      sink_(std::move(sink)),
       callback_(std::move(callback)) {
   reader_.set_loss_time_observer(
       [this](Timestamp loss_time) { content_.last_loss_at = std::max(content_.last_loss_at, loss_time); });
@@ -49,9 +51,15 @@ void PendingRangeReader::handle_batch(const EventBatch& batch) {
   for (const LostRange& range : batch.lost_ranges) lost_ranges_.push_back({range.start, range.end});
 
   const Timestamp complete_through = batch.verdict ? batch.verdict->complete_through : batch.complete_through;
-  const bool has_final_event = !events.empty() && events.front().timestamp < complete_through;
-  const bool has_budget = consume_budget_(size_bytes);
-  if (!batch.verdict && (has_budget || !has_final_event)) return read_batch();
+  const bool has_final_event = has_used_sink_ ? content_.end <= complete_through
+                                              : !events.empty() && events.front().timestamp < complete_through;
+  const bool has_budget = consume_budget_(size_bytes) && !has_used_sink_;
+  held_bytes_ += size_bytes;
+  if (!batch.verdict && (has_budget || !has_final_event)) {
+    const bool needs_sink = !has_final_event && held_bytes_ >= max_held_bytes_ &&
+                            events.back().timestamp == (has_used_sink_ ? content_.end - 1ns : events.front().timestamp);
+    return needs_sink ? pass_events_to_sink() : read_batch();
+  }
 
   if (complete_through < content_.end) {
     if (!has_final_event) {
@@ -64,6 +72,16 @@ void PendingRangeReader::handle_batch(const EventBatch& batch) {
   separate_lost_range();
   while (!events.empty() && events.back().timestamp >= content_.end) events.pop_back();
   finish_read(std::move(content_));
+}
+
+void PendingRangeReader::pass_events_to_sink() {
+  STORYLOG_COVER("merger.pending_range_streamed");
+  has_used_sink_ = true;
+  held_bytes_ = 0;
+  content_.end = content_.events.front().timestamp + 1ns;
+  sink_({content_.story, content_.start, content_.end, std::exchange(content_.events, {}),
+         std::exchange(content_.buffers, {})},
+        [this](const Result<void>& taken) { taken ? read_batch() : finish_read(taken.error()); });
 }
 
 void PendingRangeReader::separate_lost_range() {

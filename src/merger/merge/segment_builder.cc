@@ -4,6 +4,7 @@
 #include "core/logging.h"
 #include "merger/merge/story_plan.h"
 #include "runtime/concurrent_loop.h"
+#include "runtime/post_result.h"
 #include "storage/id_file/id_location.h"
 #include "storage/segment/segment_writer.h"
 
@@ -28,27 +29,6 @@ Duration compute_max_id_lead(std::span<const EventView> events) {
     if (id && id->time > event.timestamp + kMaxIdLead) max_lead = std::max(max_lead, id->time - event.timestamp);
   }
   return max_lead;
-}
-
-SegmentFileDraft encode_segments(const std::vector<PendingRangeContent>& contents) {
-  std::vector<EncodedSegment> segments;
-  size_t size_bytes = 0;
-  for (const PendingRangeContent& content : contents) {
-    segments.push_back(
-        encode_segment(content.story, content.start, content.end, content.events, build_id_section(content.events)));
-    size_bytes += segments.back().bytes.size();
-  }
-  SegmentFileDraft draft;
-  draft.content.reserve(size_bytes);
-  for (size_t index = 0; index < contents.size(); ++index) {
-    draft.add_segment(std::exchange(segments[index], {}));
-    draft.table.entries.back().extent.is_lost = contents[index].is_lost;
-    draft.table.entries.back().extent.last_loss_at = contents[index].last_loss_at;
-    draft.table.entries.back().extent.ids_expired_through = contents[index].ids_expired_through;
-    draft.table.entries.back().extent.max_id_lead = compute_max_id_lead(contents[index].events);
-  }
-  draft.finish_content();
-  return draft;
 }
 
 }  // namespace
@@ -102,32 +82,103 @@ void SegmentBuilder::read_pending_range(Build& build, size_t index, const Task& 
       build.read_deadline += kMaxReadDurationPerMiB * static_cast<int64_t>(size_bytes) / int64_t{kMiB};
     return has_budget(build);
   };
-  const auto on_read = [&build, index, on_done](Result<PendingRangeContent> content) {
+  const auto on_read = [this, &build, index, on_done](Result<PendingRangeContent> content) {
     build.readers[index].reset();
-    if (content) {
-      build.contents.push_back(std::move(*content));
-      build.pending_range_indexes.push_back(index);
-    } else {
-      build.reply.outcomes[index].error = content.error();
-    }
-    on_done();
+    add_content(build, index, std::move(content), on_done);
   };
-  build.readers[index] =
-      std::make_unique<PendingRangeReader>(tiers_.session, build.pending_ranges[index], consume_budget, on_read);
+  build.readers[index] = std::make_unique<PendingRangeReader>(
+      tiers_.session, build.pending_ranges[index], consume_budget,
+      std::min(kTargetBuildBytes, tiers_.options.max_resident_segment_bytes),
+      std::bind_front(&SegmentBuilder::stream_events, this, std::ref(build), index), on_read);
+}
+
+void SegmentBuilder::stream_events(Build& build, size_t index, PendingRangeContent part,
+                                   const Callback<void>& on_done) {
+  if (!build.streamed_range) {
+    build.streamed_range = {index, part.events.front().timestamp};
+    return tiers_.local_files.create_prefix([=, this, &build](const Result<std::shared_ptr<StoredPrefix>>& prefix) {
+      if (!prefix) return on_done(prefix.error());
+      build.streamed_range->prefix = *prefix;
+      stream_events(build, index, part, on_done);
+    });
+  }
+  StreamedRange& range = *build.streamed_range;
+  if (range.index != index) {
+    return post_result(tiers_.runtime, on_done,
+                       Error{ErrorCode::kOverloaded, "the build already streams the events of another story"});
+  }
+  const auto encode_blocks = [&range, part = std::move(part)] {
+    range.max_id_lead = std::max(range.max_id_lead, compute_max_id_lead(part.events));
+    return range.encoder.encode_blocks(part.events, build_id_section(part.events));
+  };
+  encode_pool_->compute_result(encode_blocks, [this, &range, on_done](std::string bytes) {
+    tiers_.local_files.write_prefix(range.prefix, std::move(bytes), on_done);
+  });
+}
+
+void SegmentBuilder::add_content(Build& build, size_t index, Result<PendingRangeContent> content, const Task& on_done) {
+  bool is_streamed = build.streamed_range && build.streamed_range->index == index;
+  if (is_streamed && (!content || content->end <= build.streamed_range->timestamp)) {
+    build.streamed_range.reset();
+    is_streamed = false;
+  }
+  if (!content) {
+    build.reply.outcomes[index].error = content.error();
+    return on_done();
+  }
+  if (is_streamed && !content->events.empty()) {
+    PendingRangeContent part{.events = std::exchange(content->events, {}),
+                             .buffers = std::exchange(content->buffers, {})};
+    return stream_events(build, index, std::move(part), [=, this, &build](const Result<void>& streamed) {
+      add_content(build, index, streamed ? content : streamed.error(), on_done);
+    });
+  }
+  const auto position = static_cast<ptrdiff_t>(is_streamed ? 0 : build.contents.size());
+  build.contents.insert(build.contents.begin() + position, std::move(*content));
+  build.pending_range_indexes.insert(build.pending_range_indexes.begin() + position, index);
+  on_done();
+}
+
+SegmentFileDraft SegmentBuilder::encode_segments(std::vector<PendingRangeContent> contents,
+                                                 std::optional<StreamedRange> streamed_range) {
+  std::vector<EncodedSegment> segments;
+  size_t size_bytes = 0;
+  for (const PendingRangeContent& content : contents) {
+    segments.push_back(
+        streamed_range && segments.empty()
+            ? std::move(streamed_range->encoder).finish_segment(content.story, content.start, content.end)
+            : encode_segment(content.story, content.start, content.end, content.events,
+                             build_id_section(content.events)));
+    size_bytes += segments.back().bytes.size();
+  }
+  SegmentFileDraft draft;
+  draft.content.reserve(size_bytes);
+  for (size_t index = 0; index < contents.size(); ++index) {
+    const bool is_streamed = streamed_range && index == 0;
+    is_streamed ? draft.add_streamed_segment({streamed_range->prefix, std::exchange(segments[index], {})})
+                : draft.add_segment(std::exchange(segments[index], {}));
+    Extent& extent = draft.table.entries.back().extent;
+    extent.is_lost = contents[index].is_lost;
+    extent.last_loss_at = contents[index].last_loss_at;
+    extent.ids_expired_through = contents[index].ids_expired_through;
+    extent.max_id_lead = is_streamed ? streamed_range->max_id_lead : compute_max_id_lead(contents[index].events);
+  }
+  draft.finish_content();
+  return draft;
 }
 
 void SegmentBuilder::store_segments(Build& build) {
   if (build.contents.empty()) return finish_build(build, StoredFile{});
   STORYLOG_COVER("merger.pending_ranges_read");
-  encode_pool_->compute_result([&build] { return encode_segments(std::exchange(build.contents, {})); },
-                               [this, &build](SegmentFileDraft draft) {
-                                 draft.table.merged_at = tiers_.clock.get_time();
-                                 for (const size_t index : build.pending_range_indexes)
-                                   draft.table.stories.push_back(build.pending_ranges[index].story);
-                                 tiers_.replicator.store_file(
-                                     std::move(draft),
+  encode_pool_->compute_result(
+      [&build] { return encode_segments(std::exchange(build.contents, {}), std::exchange(build.streamed_range, {})); },
+      [this, &build](SegmentFileDraft draft) {
+        draft.table.merged_at = tiers_.clock.get_time();
+        for (const size_t index : build.pending_range_indexes)
+          draft.table.stories.push_back(build.pending_ranges[index].story);
+        tiers_.replicator.store_file(std::move(draft),
                                      std::bind_front(&SegmentBuilder::finish_build, this, std::ref(build)));
-                               });
+      });
 }
 
 void SegmentBuilder::finish_build(Build& build, const Result<StoredFile>& file) {

@@ -2,6 +2,7 @@
 
 #include "core/coverage.h"
 #include "core/logging.h"
+#include "merger/files/segment_streaming.h"
 #include "runtime/concurrent_loop.h"
 #include "storage/segment/run_table.h"
 
@@ -68,6 +69,7 @@ void PackBuilder::enqueue_build(BuildPackRequest request, const Responder<BuildP
   uint64_t size_bytes = 0;
   for (const Extent& source : request.plan.sources)
     size_bytes += request.plan.is_manifest ? 0 : source.bytes.size_bytes;
+  if (request.plan.sources.size() == 1) size_bytes = std::min(size_bytes, kMaxResidentBytes);  // More are streamed.
   queued_builds_.push_back({std::move(request), responder, size_bytes});
   start_builds();
 }
@@ -93,6 +95,7 @@ void PackBuilder::start_builds() {
 
 void PackBuilder::build_pack(Build& build) {
   const std::vector<Extent>& sources = build.request.plan.sources;
+  if (sources.size() == 1 && needs_streaming(tiers_.options, sources.front())) return build_streamed_pack(build);
   build.segments.resize(sources.size());
   const auto fetch_source = [this, &build, &sources](size_t index, const Task& on_done) {
     const auto on_fetched = [&build, &sources, index, on_done](Result<EncodedSegment> segment) {
@@ -123,6 +126,24 @@ void PackBuilder::build_pack(Build& build) {
     };
     tiers_.uploads.upload_file(std::move(encode), std::bind_front(&PackBuilder::finish_build, this, std::ref(build)));
   });
+}
+
+void PackBuilder::build_streamed_pack(Build& build) {
+  const BuildPackRequest& request = build.request;
+  const auto on_fetched = [this, &build, request](Result<StreamedSegment> segment) {
+    if (!segment) {
+      STORYLOG_LOG(kWarning, "cannot pack a range of story {:?}: {}", request.story.path, segment.error());
+      build.responder.send_reply({.unreadable_sources = request.plan.sources});
+      return remove_build(build);
+    }
+    STORYLOG_COVER("merger.pack_sources_read");
+    auto encode = [request, segment = std::move(*segment)](SegmentFileId file) {
+      return encode_pack(request.story, request.plan.sources, {segment.rest}, request.plan.generation, file,
+                         request.abandoned_ranges, segment.prefix);
+    };
+    tiers_.uploads.upload_file(std::move(encode), std::bind_front(&PackBuilder::finish_build, this, std::ref(build)));
+  };
+  fetch_streamed_segment(tiers_, request.story.id, request.plan.sources.front(), on_fetched);
 }
 
 void PackBuilder::build_manifest(Build& build) {

@@ -27,6 +27,7 @@ class PackBuilder {
   void enqueue_build(BuildPackRequest request, const Responder<BuildPackReply>& responder);
   void start_builds();
   void build_pack(Build& build);
+  void build_streamed_pack(Build& build);
   void build_manifest(Build& build);
   void finish_build(Build& build, const Result<SegmentFileTable>& table);
   void remove_build(const Build& build);

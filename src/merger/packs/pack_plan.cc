@@ -90,11 +90,13 @@ class PackPlanner {
     PackSize size;
     size_t end = first;
     bool is_closed = false;
+    // A source above kMaxResidentBytes fills a pack, and can be streamed only if it is the only one.
     do {
       size.add_source(extents_[end++]);
       is_closed = end < extents_.size() && size.would_exceed_span(extents_[end], rules_);
     } while (end < extents_.size() && !is_closed && !size.is_full(rules_) && is_unpacked(end) &&
-             extents_[end].is_lost == head.is_lost && extents_[end].is_archived() == head.is_archived() &&
+             extents_[end].bytes.size_bytes <= kMaxResidentBytes && extents_[end].is_lost == head.is_lost &&
+             extents_[end].is_archived() == head.is_archived() &&
              (head.is_archived() || extents_[end].end <= rules_.lookahead_through));
     add_plan(first, end, head.is_lost || is_closed || size.is_permanent(rules_) ? kPermanentGeneration : 1);
   }

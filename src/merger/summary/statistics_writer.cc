@@ -86,7 +86,8 @@ void StatisticsWriter::write_statistics(const Extent& pack, const Callback<void>
 }
 
 void StatisticsWriter::derive_statistics(const Extent& pack, const Callback<std::string>& callback) {
-  if (pack.is_lost || pack.level > 0 || !pack.is_pack())
+  // Only an oversized row group, which has no statistics, makes a pack exceed kMaxResidentBytes.
+  if (pack.is_lost || pack.level > 0 || !pack.is_pack() || pack.bytes.size_bytes > kMaxResidentBytes)
     return post_result(tiers_.runtime, callback, encode_omitted_statistics(pack));
   tiers_.fetcher.fetch_segment(pack.pack_story, pack, [this, pack, callback](Result<EncodedSegment> segment) {
     if (!segment) return callback(segment.error());

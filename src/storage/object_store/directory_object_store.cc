@@ -34,20 +34,14 @@ class DirectoryObjectStore final : public ObjectStore {
   bool can_be_unmounted() const override { return true; }
 
   Result<void> put_object(const std::string& key, std::string_view content) override {
-    const std::string path = get_path(key);
-    const std::string directory = get_parent_path(path);
-    const std::string temporary_path =
-        fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporaryKeySuffix);
-    Result<void> result;
-    // A concurrent deletion may remove the directory while it is empty.
-    for (int attempt = 0; attempt == 0 || (attempt < kMaxPutAttemptCount && is_not_found(result)); ++attempt) {
-      result = file_system_.create_directories(directory);
-      if (result) result = write_file(temporary_path, content);
-    }
-    if (result) result = file_system_.rename_file(temporary_path, path);
-    if (result) return file_system_.sync_directory(directory);
-    std::ignore = file_system_.remove_file(temporary_path);
-    return make_error(ErrorCode::kUnavailable, "cannot store key={}: {}", key, result.error().message);
+    return store_file(key, [content](File& file) { return file.write_paced(0, content); });
+  }
+
+  Result<void> put_streamed_object(const std::string& key, const StreamedContent& content) override {
+    return store_file(key, [&content](File& file) {
+      return content.visit_chunks(
+          [&file](uint64_t offset, std::string_view chunk) { return file.write_paced(offset, chunk); });
+    });
   }
 
   Result<std::string> read_object(const std::string& key, uint64_t offset, uint64_t size_bytes) override {
@@ -168,9 +162,23 @@ class DirectoryObjectStore final : public ObjectStore {
     return (*file)->get_size();
   }
 
-  Result<void> write_file(const std::string& path, std::string_view content) {
-    const Result<std::shared_ptr<File>> file = file_system_.open_file(path, OpenMode::kTruncate);
-    return file ? (*file)->write_paced(0, content) : file.error();
+  Result<void> store_file(const std::string& key, const std::function<Result<void>(File&)>& write_content) {
+    const std::string path = get_path(key);
+    const std::string directory = get_parent_path(path);
+    const std::string temporary_path =
+        fmt::format("{}.{:x}-{}{}", path, instance_id_, ++put_count_, kTemporaryKeySuffix);
+    Result<void> result;
+    // A concurrent deletion may remove the directory while it is empty.
+    for (int attempt = 0; attempt == 0 || (attempt < kMaxPutAttemptCount && is_not_found(result)); ++attempt) {
+      result = file_system_.create_directories(directory);
+      const Result<std::shared_ptr<File>> file =
+          result ? file_system_.open_file(temporary_path, OpenMode::kTruncate) : result.error();
+      result = file ? write_content(**file) : file.error();
+    }
+    if (result) result = file_system_.rename_file(temporary_path, path);
+    if (result) return file_system_.sync_directory(directory);
+    std::ignore = file_system_.remove_file(temporary_path);
+    return make_error(ErrorCode::kUnavailable, "cannot store key={}: {}", key, result.error().message);
   }
 
   FileSystem& file_system_;

@@ -49,6 +49,33 @@ size_t append_to_body(char* data, size_t /*item_bytes*/, size_t size_bytes, void
   return size_bytes;
 }
 
+struct RequestBody {
+  const StreamedContent* content = nullptr;
+  uint64_t offset = 0;  // Of the end of `chunk`.
+  Result<std::string> chunk = std::string();
+  std::string_view unsent_bytes;  // Of `chunk`.
+};
+
+size_t read_from_body(char* data, size_t /*item_bytes*/, size_t max_bytes, void* context) {
+  RequestBody& body = *static_cast<RequestBody*>(context);
+  if (body.unsent_bytes.empty() && body.offset < body.content->size_bytes) {
+    body.chunk = body.content->read_chunk(body.offset);
+    if (!body.chunk) return CURL_READFUNC_ABORT;
+    body.unsent_bytes = *body.chunk;
+    body.offset += body.unsent_bytes.size();
+  }
+  const size_t size_bytes = body.unsent_bytes.copy(data, max_bytes);
+  body.unsent_bytes.remove_prefix(size_bytes);
+  return size_bytes;
+}
+
+// libcurl calls it to repeat a request on a new connection.
+int seek_in_body(void* context, curl_off_t offset, int /*origin*/) {
+  RequestBody& body = *static_cast<RequestBody*>(context);
+  body = {body.content, static_cast<uint64_t>(offset)};
+  return CURL_SEEKFUNC_OK;
+}
+
 struct TransferProgress {
   using Clock = std::chrono::steady_clock;
 
@@ -207,11 +234,20 @@ class CurlHttpClient final : public HttpClient {
     set_option(handle, CURLOPT_WRITEFUNCTION, append_to_body);
     set_option(handle, CURLOPT_WRITEDATA, &body);
     set_option(handle, CURLOPT_ERRORBUFFER, error_text.data());
-    if (request.method == "PUT" || !request.body.empty()) {
+    RequestBody request_body{request.streamed_body};
+    if (request.streamed_body != nullptr) {
+      set_option(handle, CURLOPT_UPLOAD, int64_t{1});
+      set_option(handle, CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.get_body_bytes()));
+      set_option(handle, CURLOPT_READFUNCTION, read_from_body);
+      set_option(handle, CURLOPT_READDATA, &request_body);
+      set_option(handle, CURLOPT_SEEKFUNCTION, seek_in_body);
+      set_option(handle, CURLOPT_SEEKDATA, &request_body);
+    } else if (request.method == "PUT" || !request.body.empty()) {
       set_option(handle, CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body.size()));
       set_option(handle, CURLOPT_POSTFIELDS, request.body.empty() ? "" : request.body.data());
     }
     if (const CURLcode code = curl_.easy_perform(handle); code != CURLE_OK) {
+      if (!request_body.chunk) return Error{ErrorCode::kUnavailable, request_body.chunk.error().message};
       if (code == CURLE_ABORTED_BY_CALLBACK)
         return make_error(ErrorCode::kUnavailable, "timeout: no byte was transferred for {}", timeout);
       return make_error(ErrorCode::kUnavailable, "{}: {}", describe_failure(handle, code), error_text.data());

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "storage/object_store/s3_endpoint.h"
+#include "storage/streamed_content.h"
 #include "storylog/timestamp.h"
 
 namespace storylog::s3 {
@@ -20,6 +21,9 @@ struct HttpRequest {
   std::string query;  // Percent-encoded and sorted by name, without the '?'.
   HttpHeaders headers;
   std::string_view body;
+  const StreamedContent* streamed_body = nullptr;  // Replaces `body`.
+
+  uint64_t get_body_bytes() const { return streamed_body != nullptr ? streamed_body->size_bytes : body.size(); }
 };
 
 struct HttpResponse {

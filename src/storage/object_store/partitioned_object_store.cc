@@ -85,6 +85,10 @@ class PartitionedObjectStore final : public ObjectStore {
     return modify_object(key, [&](ObjectStore& store) { return store.put_object(key, content); });
   }
 
+  Result<void> put_streamed_object(const std::string& key, const StreamedContent& content) override {
+    return modify_object(key, [&](ObjectStore& store) { return store.put_streamed_object(key, content); });
+  }
+
   uint64_t get_abandoned_put_count() const override {
     uint64_t put_count = 0;
     for (const ArchiveMember& member : members_) put_count += member.store->get_abandoned_put_count();

@@ -30,6 +30,10 @@ bool is_transient_failure(unsigned status, std::string_view error_code) {
          error_code == "OperationAborted";
 }
 
+bool is_successful_put(HttpResponse& response) {
+  return response.status == 200 && response.body.empty() && response.headers.contains("etag");
+}
+
 bool is_throttled(unsigned status, std::string_view error_code) { return status == 429 || error_code == "SlowDown"; }
 
 // The delay doubles with each attempt. Its random half keeps the mergers' threads from retrying together.
@@ -64,10 +68,15 @@ class S3ObjectStore final : public ObjectStore {
                             .path = bucket_path_ + key,
                             .headers = {{"content-md5", compute_content_md5(content)}},
                             .body = content},
-                           0, [](HttpResponse& response) {
-                             return response.status == 200 && response.body.empty() &&
-                                    response.headers.contains("etag");
-                           });
+                           0, is_successful_put);
+  }
+
+  Result<void> put_streamed_object(const std::string& key, const StreamedContent& content) override {
+    const Result<HttpHeaders> headers = compute_digest_headers(content);
+    if (!headers) return headers.error();
+    return execute_request(
+        {.method = "PUT", .path = bucket_path_ + key, .headers = *headers, .streamed_body = &content}, 0,
+        is_successful_put);
   }
 
   uint64_t get_abandoned_put_count() const override { return abandoned_put_count_; }
@@ -154,7 +163,8 @@ class S3ObjectStore final : public ObjectStore {
 
   Result<void> execute_request(HttpRequest request, uint64_t response_bytes, const ResponseCheck& is_success) {
     request.headers["host"] = client_->get_authority();
-    const Duration timeout = options_.timeout + std::chrono::seconds((request.body.size() + response_bytes) / kMiB);
+    const Duration timeout =
+        options_.timeout + std::chrono::seconds((request.get_body_bytes() + response_bytes) / kMiB);
     const auto throttling_deadline = std::chrono::steady_clock::now() + options_.timeout;
     for (int attempt_index = 0, failure_count = 0;; ++attempt_index) {
       const Result<void, AttemptFailure> result = attempt_request(request, response_bytes, timeout, is_success);

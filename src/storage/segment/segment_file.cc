@@ -15,7 +15,7 @@ void SegmentFileDraft::add_segment(const EncodedSegment& segment, SegmentFileId 
   Extent extent{.start = segment.index.start,
                 .end = segment.index.end,
                 .empty_through = segment.index.empty_through,
-                .bytes = {content.size(), segment.bytes.size()},
+                .bytes = {get_prefix_bytes() + content.size(), segment.bytes.size()},
                 .index_size_bytes = segment.index_size_bytes};
   for (const RowGroup& row_group : segment.index.row_groups) {
     for (const SegmentBlock& block : row_group.blocks) {
@@ -27,12 +27,19 @@ void SegmentFileDraft::add_segment(const EncodedSegment& segment, SegmentFileId 
   content.append(segment.bytes);
 }
 
+void SegmentFileDraft::add_streamed_segment(const StreamedSegment& segment, SegmentFileId source_file) {
+  STORYLOG_CHECK(table.entries.empty(), "entry_count={}", table.entries.size());
+  add_segment(segment.rest, source_file);
+  prefix = segment.prefix;
+  table.entries.front().extent.bytes.size_bytes += get_prefix_bytes();
+}
+
 void SegmentFileDraft::add_manifest(const Manifest& manifest) {
   const std::string sealed_manifest = seal_record(manifest);
   Extent extent{.start = manifest.extents.front().start,
                 .end = manifest.extents.back().end,
                 .empty_through = manifest.extents.front().start,
-                .bytes = {content.size(), sealed_manifest.size()},
+                .bytes = {get_prefix_bytes() + content.size(), sealed_manifest.size()},
                 .level = static_cast<uint8_t>(std::ranges::max(manifest.extents, {}, &Extent::level).level + 1),
                 .excludes_loss = std::ranges::all_of(manifest.extents, [](const Extent& part) {
                   return part.level > 0 ? part.excludes_loss : !part.is_lost;
@@ -46,8 +53,8 @@ void SegmentFileDraft::add_manifest(const Manifest& manifest) {
 }
 
 void SegmentFileDraft::finish_content() {
-  table.content_size_bytes = content.size();
-  table.content_checksum = compute_hash64(content);
+  table.content_size_bytes = get_prefix_bytes() + content.size();
+  table.content_checksum = prefix ? prefix->compute_hash(content) : compute_hash64(content);
 }
 
 void inherit_source_state(Extent& copy, std::span<const Extent> sources) {
@@ -120,9 +127,9 @@ Result<SegmentFileTable> read_file_table(SegmentFileId file, uint64_t file_size_
 }
 
 Result<void> verify_file_content(const SegmentFileTable& table, const ByteRangeReader& read) {
-  const Result<std::string> content = read({0, table.content_size_bytes});
-  if (!content) return content.error();
-  return verify_checksum(format_segment_file_name(table.file), *content, table.content_checksum);
+  const auto read_range = [&read](uint64_t offset, uint64_t size_bytes) { return read({offset, size_bytes}); };
+  return verify_streamed_checksum(format_segment_file_name(table.file), {table.content_size_bytes, read_range},
+                                  table.content_checksum);
 }
 
 std::string format_segment_file_name(SegmentFileId file) { return fmt::format("{:016x}.segments", file); }

@@ -14,6 +14,7 @@
 #include "schema/catalog.h"
 #include "schema/protocol/story.h"
 #include "storage/segment/segment_index.h"
+#include "storage/segment/stored_prefix.h"
 
 namespace storylog {
 
@@ -52,12 +53,22 @@ struct SegmentFileTable {
                   (6, content_checksum), (7, entries), (8, stories), (9, id_expiries), (10, abandoned_ranges))
 };
 
+// A segment whose blocks may be on the disk.
+struct StreamedSegment {
+  StoredPrefixPointer prefix;  // If null, `rest` is the whole segment.
+  EncodedSegment rest;         // Its bytes follow the prefix, and have at least all sections other than blocks.
+};
+
 // The content of a file whose id and holders are not chosen yet.
 struct SegmentFileDraft {
   std::string content;
   SegmentFileTable table;
+  StoredPrefixPointer prefix;  // If set, it precedes `content`.
 
+  uint64_t get_prefix_bytes() const { return prefix ? prefix->get_size_bytes() : 0; }
   void add_segment(const EncodedSegment& segment, SegmentFileId source_file = {});
+  // Requires an empty draft.
+  void add_streamed_segment(const StreamedSegment& segment, SegmentFileId source_file = {});
   void add_manifest(const Manifest& manifest);
   // Records the size and checksum of the content. Call it after the last addition.
   void finish_content();

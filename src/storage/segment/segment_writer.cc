@@ -170,6 +170,35 @@ EncodedSegment encode_segment(StoryId story, Timestamp start, Timestamp end, std
   return segment;
 }
 
+std::string IncrementalSegmentEncoder::encode_blocks(std::span<const EventView> events, std::string_view id_section) {
+  if (events.empty()) return {};
+  STORYLOG_CHECK(blocks_.empty() || (last_position_ < get_position_before(events.front()) &&
+                                     last_position_.timestamp == events.front().timestamp));
+  STORYLOG_CHECK(events.front().timestamp == events.back().timestamp);
+  for (size_t index = 1; index < events.size(); ++index) STORYLOG_CHECK(is_before(events[index - 1], events[index]));
+  last_position_ = get_position_before(events.back());
+  std::string bytes;
+  RunTable runs;
+  for (SegmentBlock& block : append_row_group(bytes, events, runs)) {
+    block.bytes.offset += block_bytes_;
+    blocks_.push_back(std::move(block));
+  }
+  block_bytes_ += bytes.size();
+  id_section_ += id_section;
+  return bytes;
+}
+
+EncodedSegment IncrementalSegmentEncoder::finish_segment(StoryId story, Timestamp start, Timestamp end) && {
+  STORYLOG_CHECK(start <= last_position_.timestamp && last_position_.timestamp < end);
+  EncodedSegment segment{.bytes = std::move(id_section_), .index = {story, start, end, last_position_.timestamp}};
+  segment.index.row_groups.push_back({end, std::move(blocks_)});
+  if (!segment.bytes.empty())
+    segment.index.id_sections.push_back(
+        {start, end, {block_bytes_, segment.bytes.size()}, compute_hash64(segment.bytes)});
+  append_index(segment);
+  return segment;
+}
+
 EncodedSegment concatenate_segments(std::span<const EncodedSegment> segments) {
   const SegmentIndex& first = segments.front().index;
   EncodedSegment result{.index = {first.story, first.start, first.start}};

@@ -42,6 +42,23 @@ TEST_P(ObjectStoreContract, ReadsExactRanges) {
   EXPECT_THAT(store_->read_object("b/absent", 0, 1), FailsWith(kNotFound, ""));
 }
 
+TEST_P(ObjectStoreContract, PutsAStreamedObjectWholeOrNotAtAll) {
+  std::string bytes;
+  while (bytes.size() <= 2 * StreamedContent::kChunkBytes) bytes += view_bytes(runtime_.generate_random());
+  size_t remaining_read_count = SIZE_MAX;
+  const StreamedContent content{bytes.size(), [&](uint64_t offset, uint64_t size_bytes) -> Result<std::string> {
+                                  EXPECT_LE(size_bytes, StreamedContent::kChunkBytes);
+                                  if (remaining_read_count == 0) return Error{kUnavailable, "the source has failed"};
+                                  --remaining_read_count;
+                                  return bytes.substr(offset, size_bytes);
+                                }};
+  ASSERT_TRUE(store_->put_streamed_object("a/whole", content));
+  EXPECT_TRUE(*store_->read_object("a/whole", 0, bytes.size()) == bytes);
+  remaining_read_count = SIZE_MAX - remaining_read_count - 1;
+  EXPECT_THAT(store_->put_streamed_object("a/partial", content), FailsWith(kUnavailable, "the source has failed"));
+  EXPECT_THAT(*store_->list_objects("a/"), ElementsAre(FieldsAre("a/whole", bytes.size())));
+}
+
 TEST_P(ObjectStoreContract, ListsDirectChildrenAndDeletesIdempotently) {
   for (const char* key : {"a/2", "a/10", "a/1", "a/nested/3", "ab/4"}) ASSERT_TRUE(store_->put_object(key, key));
   for (const char* key : {"a/1", "a/1", "absent/1"}) EXPECT_TRUE(store_->delete_object(key));

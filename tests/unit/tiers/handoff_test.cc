@@ -77,7 +77,7 @@ TEST_F(Handoff, ABuildWithoutBudgetTakesAllEventsOfAPrefix) {
   std::optional<PendingRangeReader> reader;
   const Result<PendingRangeContent> content = wait_for_result<PendingRangeContent>([&](auto callback) {
     reader.emplace(
-        *session_, PendingRange{layout_.story, {}, end_}, [](size_t) { return false; }, callback);
+        *session_, PendingRange{layout_.story, {}, end_}, [](size_t) { return false; }, SIZE_MAX, nullptr, callback);
   });
   ASSERT_TRUE(content) << content.error().message;
   EXPECT_LT(content->end, end_);

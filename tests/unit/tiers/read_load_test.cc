@@ -1,10 +1,7 @@
-#include <gtest/gtest-spi.h>
-
 #include <list>
 
 #include "client/read/range_reader.h"
 #include "client/read/sources/hedged_call.h"
-#include "merger/merge/story_plan.h"
 #include "schema/merger_messages.h"
 #include "unit/tiers/tier_cluster.h"
 
@@ -377,24 +374,6 @@ TEST_F(ReadLoad, RepeatedReadsOfArchivedBlocksNeedNoArchive) {
   for (Host* merger : list_mergers()) merger->machine.get_disk().get_faults().hung_pool_name = "archive-read";
   const Result<std::string> records = replay_story(options);
   EXPECT_TRUE(records && *records == expected_records_);
-}
-
-// See journal/bugs/equal-timestamps.md.
-TEST_F(ReadLoad, KnownIssueABuildHoldsAllEventsOfOneTimestamp) {
-  constexpr size_t kEventCount = 5 * kTargetBuildBytes / kMaxPayloadBytes;
-  start_cluster({.acceptance_window = 10s});
-  simulator_.run_for(1s);
-  const Timestamp timestamp = session_->estimate_cluster_time();
-  size_t acknowledged_count = 0;
-  for (size_t index = 0; index < kEventCount; ++index) {
-    writer_->append_event({.payload = std::string(kMaxPayloadBytes, 'x'), .timestamp = timestamp},
-                          [&](const AppendResult& result) { acknowledged_count += result ? 1 : 0; });
-    ASSERT_TRUE(simulator_.run_until([&] { return acknowledged_count > index; }));
-  }
-  ASSERT_TRUE(simulator_.run_until([&] { return get_catalog_record().merged_through > timestamp; }));
-  const uint64_t max_segment_bytes =
-      std::ranges::max(get_catalog_record().extents, {}, &Extent::record_bytes).record_bytes;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_segment_bytes, 3 * kTargetBuildBytes), "max_segment_bytes");
 }
 
 }  // namespace
