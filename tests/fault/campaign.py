@@ -374,6 +374,7 @@ def run_round(directory, seed, duration_seconds, options, network, archive_serve
     generator = random.Random(seed)
     settings = {key: generator.choice(values) for key, values in SETTING_CHOICES.items()}
     settings["tiers.evict_ids_after"] = random.Random(f"eviction {seed}").choice(ID_EVICTION_CHOICES)
+    settings["http.idle_timeout"] = "10m"  # overload_http_port may stall its reads for longer than the default.
     settings |= archive_server.get_settings() if archive_server else {}
     node_counts = {
         "keepers": generator.randint(3, 6),
