@@ -141,11 +141,17 @@ void ShardPoller::send_report(const NodeEndpoint& owner, const ReportShardsReque
 std::vector<PartitionId> ShardPoller::list_failing_partitions() const {
   const MonotonicTime now = tiers_.get_monotonic_time();
   const std::vector<PartitionId>& partitions = tiers_.directory.get_partitions();
+  // It can then neither reach the owners nor merge their stories itself, except through the archive's grace period.
+  const auto is_unreachable = [this](const NodeStatus& merger) {
+    return tiers_.directory.is_unreachable(merger.node.name);
+  };
+  const bool is_cut_off =
+      std::ranges::any_of(tiers_.directory.get_mergers(), is_unreachable) && !tiers_.replicator.can_store_two_copies();
   std::vector<PartitionId> failing_partitions;
   for (size_t index = 0; index < partitions.size(); ++index) {
     const auto poll = polls_.find(partitions[index]);
     if (poll == polls_.end() || !tiers_.directory.is_assigned_to_self(index)) continue;
-    if (poll->second.error && now - poll->second.first_failure_time >= kPollTimeout)
+    if (is_cut_off || (poll->second.error && now - poll->second.first_failure_time >= kPollTimeout))
       failing_partitions.push_back(partitions[index]);
   }
   return failing_partitions;

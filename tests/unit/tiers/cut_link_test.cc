@@ -108,6 +108,12 @@ TEST_F(CutLink, MergingContinuesIfAMergerReachesNoOtherMerger) {
   expect_merging_with_each_merger_cut([this] { return list_names(NodeRole::kMerger); });
 }
 
+// The merger cannot store a segment alone, and can tell no other that its partitions have events.
+TEST_F(CutLink, MergingContinuesWithoutAnArchiveIfAMergerReachesNoOtherMerger) {
+  scenario_.has_archive = false;
+  expect_merging_with_each_merger_cut([this] { return list_names(NodeRole::kMerger); });
+}
+
 TEST_F(CutLink, MergingContinuesWithoutTheLinkBetweenTwoMergers) {
   scenario_.has_archive = false;
   expect_merging_with_each_merger_cut(
