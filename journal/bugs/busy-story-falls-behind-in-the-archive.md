@@ -20,3 +20,24 @@ The first attempt enlarged a story's packs only from its second turn on, and lac
 One build that hangs at an otherwise working builder is reassigned after 5 minutes instead of 20 s.
 
 **Test.** `SaturatedArchive.ABusyStoryKeepsUpAmongManyOthers` covers the first two causes together. The other two have no test of their own.
+Without the fix, that test's story is 40 s behind after a minute.
+
+## The seeds
+
+All processes of a round shared four cores of a machine with a load average of 80 to 180, far fewer than the rounds need. The kernel divides CPU time by session, and each node has its own, while MinIO,
+the recorders and some 40 agents share one. MinIO then got 15% of a core. So later runs started it, and then also the recorders, with `setsid`. That is a change of the environment, and is not in the repository.
+
+| Seed | Code | Own session | Result |
+|---|---|---|---|
+| 9104 | Before | | **Failed:** `archived_through` 130 s behind |
+| 9104 | First attempt | | **Failed:** the archive's health check timed out, 135 s behind |
+| 9104 | Fixed | | **Failed:** the archive caught up after the first fault, but its health check then timed out for 120 s |
+| 9104 | Fixed | MinIO | Passed: 1,074,215 events stored |
+| 9101 | Fixed | MinIO | Passed: 975,041 stored |
+| 12009 | Fixed | MinIO | **Failed** by a [mistake of the test](campaign-stalls-reads-beyond-idle-timeout.md) |
+| 12009 | Fixed, with that test's fix | MinIO, recorders | Passed: 2,684,760 stored |
+| 12003 | Fixed | MinIO | **Failed:** the recorders' appends slowed over 30 s and nearly stopped for 120 s, while the agents' calls succeeded. Not traced |
+| 12003 | Fixed | MinIO, recorders | **Not passed:** after the power loss of all nodes, a recorder's counts stood still for about 100 s, until the run was stopped after 800 s. Not traced |
+
+Both stalls of 12003 followed a restart of all keepers under overload, so they may be a hang of the client and not only a lack of CPU time.
+No seed has passed in an unchanged environment yet, and the old code was not run with separate sessions.
