@@ -1,5 +1,6 @@
 #include "coordinator/coordinator.h"
 
+#include <algorithm>
 #include <optional>
 
 #include "coordinator/balancer/partition_balancer.h"
@@ -72,7 +73,9 @@ class Coordinator::Implementation {
     } else {
       context_.cluster.poll_nodes(kStandbyPollInterval, {});
     }
-    election_.maintain_lease();
+    election_.maintain_lease(std::ranges::count_if(context_.cluster.get_view().nodes, [](const auto& entry) {
+      return entry.second.status.node.role == NodeRole::kKeeper && entry.second.status.is_live;
+    }));
     timer_->start(kReportDelay, [this] { finish_round(); });
   }
 

@@ -105,6 +105,7 @@ class PartitionPlanner {
       keeper = {&node, get_machine_id(status.node)};
       keeper.is_evicted = keeper.is_decommissioned() || (!status.is_live && status.absent_for >= replace_after) ||
                           (node.is_excluded() && node.excluded_for >= replace_after && !view.partitions.empty());
+      if (!keeper.is_decommissioned()) ++(status.is_live ? live_keeper_count_ : absent_keeper_count_);
       // A keeper that is excluded for a holder's share keeps its replicas, so it would copy a new partition's log.
       const bool is_excluded_for_share = node.is_excluded() && !node.load.refused_sources.empty();
       if (node.is_available_keeper() && !keeper.is_evicted && !is_excluded_for_share)
@@ -434,10 +435,24 @@ class PartitionPlanner {
              compute_zone_cost(FailureDomain::kMachine, keeper, other_standbys) +
              (shares_domain(FailureDomain::kMachine, keeper, assignees) ? kSharedMachineCost : 0);
     };
-    while (standbys.size() < kStandbyCount + (domain_ == FailureDomain::kZone ? 1 : 0)) {
+    const size_t target_count = kStandbyCount + (domain_ == FailureDomain::kZone ? 1 : 0);
+    const bool sees_majority = live_keeper_count_ > absent_keeper_count_;
+    if (sees_majority && standbys.size() > target_count) standbys.resize(target_count);
+    while (standbys.size() < target_count) {
       KeeperUsage* keeper = choose_keeper(standbys, compute_standby_cost);
       if (keeper == nullptr) break;
       standbys.push_back(keeper);
+    }
+    // An absent standby may be absent only from this coordinator's view, so it stays unless it has a replacement. If at
+    // most half of the keepers are live, the replacements may be the ones that are cut off, so it also stays beside
+    // them.
+    for (KeeperUsage* standby : list_keepers(partition.standbys)) {
+      if (standby->is_live() || standby->is_decommissioned() || std::ranges::count(assignees, standby) != 0 ||
+          !standby->is_evicted)
+        continue;
+      if (sees_majority ? standbys.size() < target_count && !shares_domain(domain_, *standby, standbys)
+                        : standbys.size() < 2 * target_count)
+        standbys.push_back(standby);
     }
     partition.standbys.clear();
     for (const KeeperUsage* standby : standbys) partition.standbys.push_back(standby->get_endpoint());
@@ -483,6 +498,8 @@ class PartitionPlanner {
   std::unordered_map<std::string, KeeperUsage> keepers_;
   std::optional<LoadModel> load_model_;  // Built on first use.
   KeeperList available_keepers_;         // Sorted by name.
+  size_t live_keeper_count_ = 0;         // These two omit decommissioned keepers.
+  size_t absent_keeper_count_ = 0;
 };
 
 }  // namespace

@@ -14,6 +14,13 @@ constexpr Duration kResumeDelay = 2s;    // Lets the coordinator that started an
 constexpr int kBusyJoinDelayFactor = 5;  // A join first moves every shard, which can wait until a peak is over.
 constexpr size_t kMaxBackgroundChangeCount = 64;
 
+bool has_load_reports(const ClusterView& view, const StoryRecord& record) {
+  return std::ranges::all_of(record.shards, [&](const ShardDescriptor& shard) {
+    const auto partition = view.partitions.find(shard.partition);
+    return partition != view.partitions.end() && view.find_leader_load(partition->second) != nullptr;
+  });
+}
+
 }  // namespace
 
 void ShardBalancer::balance_shards() {
@@ -52,7 +59,9 @@ void ShardBalancer::join_underloaded_stories(const OverloadPlanner& planner, Mon
     if (record.is_shard_count_pinned || !is_settled(record) || required_count > record.shards.size() / 2) continue;
     LowLoadPeriod period = low_load_periods_.try_emplace(story, LowLoadPeriod{now}).first->second;
     period.required_shard_count = std::max(period.required_shard_count, required_count);
-    if (now - period.start_time < merge_after || changing_stories_.size() >= kMaxBackgroundChangeCount) {
+    // A shard whose leader does not answer this coordinator has an unknown load, not a low one.
+    if (now - period.start_time < merge_after || changing_stories_.size() >= kMaxBackgroundChangeCount ||
+        !has_load_reports(context_.cluster.get_view(), record)) {
       periods[story] = period;
       continue;
     }

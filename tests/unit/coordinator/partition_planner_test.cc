@@ -179,6 +179,24 @@ TEST_F(PartitionPlannerTest, FewPairsOfKeepersShareAPartition) {
   }
 }
 
+TEST_F(PartitionPlannerTest, KeepsAllStandbysWhileAtMostHalfOfTheKeepersAreLive) {
+  for (const int live_count : {0, 2, 6}) {
+    get_view() = {};
+    start_keepers(12);
+    const std::map<PartitionId, PartitionRecord> partitions = get_view().partitions;
+    for (int index = live_count; index < 12; ++index) stop_keeper(index, 1h);
+    for (const PartitionRecord& partition : plan_changes()) {
+      for (const NodeEndpoint& standby : partitions.at(partition.id).standbys)
+        EXPECT_TRUE(contains_node(partition.standbys, standby.name)) << live_count << " " << standby.name;
+      get_view().partitions[partition.id] = partition;
+    }
+    for (int index = live_count; index < 12; ++index) add_keeper(index);
+    activate_epochs();
+    apply_all_plans();
+    for (const auto& [id, partition] : get_view().partitions) EXPECT_THAT(partition.standbys, SizeIs(2));
+  }
+}
+
 TEST_F(PartitionPlannerTest, SeparatesZonesOfAnySize) {
   for (int index = 0; index < 21; ++index) add_keeper(index, index == 0 ? "small" : fmt::format("zone-{}", index % 2));
   apply_all_plans();
