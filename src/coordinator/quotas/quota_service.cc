@@ -13,6 +13,7 @@ constexpr size_t kMaxReportedChronicleCount = 100;
 constexpr size_t kMaxReportedStoryCount = 100;
 // Divided among all keepers whatever their demand, because a keeper keeps its part while no coordinator answers.
 constexpr double kReservedRateFraction = 0.05;
+constexpr Duration kMeasurementTimeout = 10s;  // Since the start.
 
 // Returns the largest fraction that the chronicle uses of any quota.
 double compute_quota_usage(const ChronicleDescription& chronicle) {
@@ -82,9 +83,14 @@ KeeperAllowances QuotaService::compute_allowances() const {
   for (const auto& [name, load] : loads) names.insert(name);
   for (const auto& [key, entry] : context_.quotas.get_entries()) names.insert(entry.record.chronicle);
   for (const std::string& name : names) {
-    const ChronicleDescription chronicle = make_description(name, loads);
+    ChronicleDescription chronicle = make_description(name, loads);
+    const bool may_exceed_quota = chronicle.stored_bytes >= chronicle.quota.stored_bytes;
+    chronicle.stored_bytes -= std::min(chronicle.stored_bytes, retained_totals_.get_unmeasured_bytes(name));
     const uint64_t max_rate = chronicle.quota.events_per_second;
     const std::string refusal_cause = find_refusal_cause(chronicle);
+    if (may_exceed_quota && refusal_cause.empty() &&
+        context_.node.runtime.get_monotonic_time() < start_time_ + kMeasurementTimeout)
+      return {};
     if (refusal_cause.empty() && max_rate >= ChronicleQuota().events_per_second &&
         chronicle.events_per_second < max_rate / 2)
       continue;

@@ -18,6 +18,8 @@ class QuotaService {
 
   // See RetainedTotals.
   void update_totals() { retained_totals_.update_totals(); }
+  // Bytes that may have expired cause no refusal. While they decide one shortly after the start, the result is empty,
+  // so that the keepers keep their last allowances.
   KeeperAllowances compute_allowances() const;
 
  private:
@@ -36,6 +38,7 @@ class QuotaService {
   UsageReport make_usage_report() const;
 
   CoordinatorContext& context_;
+  const MonotonicTime start_time_ = context_.node.runtime.get_monotonic_time();
   RetainedTotals retained_totals_{context_};
   CallbackScope scope_;
 };

@@ -36,12 +36,40 @@ void RetainedTotals::update_totals() {
   advance_scan(background_scan_);
 }
 
+uint64_t RetainedTotals::get_unmeasured_bytes(const std::string& chronicle) const {
+  const auto sum = unmeasured_bytes_.find(chronicle);
+  return sum == unmeasured_bytes_.end() ? 0 : sum->second;
+}
+
 void RetainedTotals::apply_head(StoryId story, const EventTotals& head_totals) {
+  const StoryRecord* record = context_.stories.find_story(story);
+  if (!entries_.contains(story) && head_totals.record_bytes > 0 && may_have_expired_events(record)) {
+    const std::string chronicle(get_chronicle_name(record->story.path));
+    unmeasured_stories_[story] = {chronicle, head_totals.record_bytes};
+    unmeasured_bytes_[chronicle] += head_totals.record_bytes;
+  }
   Entry& entry = entries_[story];
   const EventTotals deleted_totals = subtract_saturated(std::exchange(entry.head_totals, head_totals), head_totals);
   entry.expired_totals = subtract_saturated(entry.expired_totals, deleted_totals);
   publish_totals(story, entry);
-  if (head_totals.event_count == 0 && head_totals.record_bytes == 0) entries_.erase(story);
+  if (head_totals.event_count != 0 || head_totals.record_bytes != 0) return;
+  mark_measured(story);
+  entries_.erase(story);
+}
+
+bool RetainedTotals::may_have_expired_events(const StoryRecord* record) const {
+  if (record == nullptr || record->state >= StoryState::kDeleting) return false;
+  const bool has_running_time = context_.confirmer.get_running_time().end != Timestamp();
+  return (record->retention > 0s && !has_running_time) ||
+         context_.confirmer.get_expired_through(*record) > record->story.created_at;
+}
+
+bool RetainedTotals::mark_measured(StoryId story) {
+  const auto unmeasured = unmeasured_stories_.extract(story);
+  if (!unmeasured) return false;
+  const auto& [chronicle, size_bytes] = unmeasured.mapped();
+  if ((unmeasured_bytes_.at(chronicle) -= size_bytes) == 0) unmeasured_bytes_.erase(chronicle);
+  return true;
 }
 
 void RetainedTotals::advance_scan(Scan& scan) {
@@ -55,9 +83,11 @@ void RetainedTotals::advance_scan(Scan& scan) {
     if (entry.request_time > now - scan.interval || entry.expired_totals.record_bytes == entry.head_totals.record_bytes)
       continue;
     const StoryRecord* record = context_.stories.find_story(story);
-    if (record == nullptr || record->state >= StoryState::kDeleting ||
-        context_.confirmer.get_expired_through(*record) <= record->story.created_at ||
-        is_near_quota(*record) != scan.is_near_quota)
+    if (!may_have_expired_events(record)) {
+      mark_measured(story);
+      continue;
+    }
+    if (context_.confirmer.get_running_time().end == Timestamp() || is_near_quota(*record) != scan.is_near_quota)
       continue;
     const std::vector<Address> mergers = list_live_mergers(context_.cluster.get_view());
     if (mergers.empty()) return;
@@ -83,6 +113,8 @@ void RetainedTotals::request_totals(Scan& scan, const StoryRecord& record, const
     // The head may have changed meanwhile. The smaller version makes no retained event count as expired.
     entry.expired_totals = subtract_saturated(get_minimum(earlier_totals, entry.head_totals), reply->totals);
     publish_totals(story, entry);
+    // The quota is enforced in full only after the first answers, so they do not wait for the next round.
+    if (mark_measured(story) && scan.is_near_quota) advance_scan(scan);
   };
   ++scan.request_count;
   const GetWatermarksRequest request{record.story, context_.confirmer.get_expired_through(record)};
