@@ -118,11 +118,20 @@ void DetachedProcess::send_signal(int signal_number) const {
   if (const std::optional<pid_t> pid = find_pid()) ::kill(*pid, signal_number);
 }
 
+void DetachedProcess::request_stop() const {
+  if (!find_pid()) return;
+  // The marker matters only until the process exits, so it needs no fsync. A full disk must not prevent the stop.
+  std::ofstream(get_stop_marker_path()) << read_first_line(pid_path_) << '\n';
+  send_signal(SIGTERM);
+  send_signal(SIGCONT);
+}
+
+bool DetachedProcess::is_stopping() const {
+  return find_pid() && read_first_line(get_stop_marker_path()) == read_first_line(pid_path_);
+}
+
 Result<void> stop_processes(const std::vector<DetachedProcess>& processes, Duration grace_period) {
-  for (const DetachedProcess& process : processes) {
-    process.send_signal(SIGTERM);
-    process.send_signal(SIGCONT);
-  }
+  for (const DetachedProcess& process : processes) process.request_stop();
   if (!wait_for_exit(processes, grace_period)) return {};
   for (const DetachedProcess& process : processes) process.send_signal(SIGKILL);
   if (const std::optional<pid_t> pid = wait_for_exit(processes, kKillTimeout)) {

@@ -25,7 +25,14 @@ class DetachedProcess {
   // Does nothing if the process has exited.
   void send_signal(int signal_number) const;
 
+  // Sends SIGTERM, after recording that for is_stopping.
+  void request_stop() const;
+  // Returns whether the process is still running after a request_stop, which another program may have called.
+  bool is_stopping() const;
+
  private:
+  std::string get_stop_marker_path() const { return pid_path_ + ".stopping"; }
+
   std::string pid_path_;
 };
 

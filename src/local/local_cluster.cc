@@ -109,6 +109,12 @@ Result<void> check_ports_available(const std::vector<LocalNode>& nodes) {
   return {};
 }
 
+// A node that an interrupted command was stopping is about to exit, so it must not count as running.
+Result<void> finish_interrupted_stop(const NodeSupervisor& supervisor, std::vector<LocalNode> nodes) {
+  std::erase_if(nodes, [&](const LocalNode& node) { return !supervisor.get_process(node).is_stopping(); });
+  return supervisor.stop_nodes(nodes, kStopGracePeriod);
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(const std::filesystem::path& directory)
@@ -182,6 +188,7 @@ Result<void> LocalCluster::recover_metadata(bool keeps_tokens, bool accepts_unve
   const Result<ServerOptions> options =
       load_server_options(std::nullopt, list_node_assignments(directory_, *definition, definition->nodes.front()));
   if (!options) return options.error();
+  if (auto result = finish_interrupted_stop(supervisor_, definition->nodes); !result) return result;
   std::vector<LocalNode> etcd_members = definition->list_nodes(kEtcdRole);
   std::vector<LocalNode> servers = definition->nodes;
   std::erase_if(servers, [](const LocalNode& node) { return node.role == kEtcdRole; });
@@ -245,6 +252,7 @@ Result<ClusterDefinition> LocalCluster::read_definition() const {
 
 Result<void> LocalCluster::start_stopped_nodes(const ClusterDefinition& definition,
                                                const std::map<std::string, std::string>& previous_settings) const {
+  if (auto result = finish_interrupted_stop(supervisor_, definition.nodes); !result) return result;
   std::vector<LocalNode> nodes = definition.nodes;
   std::erase_if(nodes, [this](const LocalNode& node) { return supervisor_.get_process(node).find_pid().has_value(); });
   std::stable_partition(nodes.begin(), nodes.end(), [](const LocalNode& node) { return node.role == kEtcdRole; });

@@ -1,4 +1,6 @@
 import json
+import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -7,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
+from support.cli import STORYLOG_BINARY
 from support.cluster import LocalCluster, reserve_ports
+from support.waiting import wait_until
 
 
 @pytest.fixture
@@ -29,6 +33,26 @@ def replay_payloads(cluster, story):
 def test_start_ignores_the_variables_of_another_etcd(unstarted_cluster):
     unstarted_cluster.run_local_command("start", environment={"ETCD_NAME": "other"})
     assert all(list_pids(unstarted_cluster))
+
+
+def test_start_replaces_a_node_that_an_interrupted_stop_has_signalled(unstarted_cluster, tmp_path):
+    cluster = unstarted_cluster
+    signal_marker = tmp_path / "signalled"
+    wrapper = tmp_path / "bin/etcd"  # It closes its ports at SIGTERM, and takes 20 s to exit.
+    wrapper.parent.mkdir()
+    wrapper.write_text(f"""#!/bin/bash
+        '{shutil.which("etcd")}' "$@" &
+        trap 'kill -KILL $!; wait; touch "{signal_marker}"; exec sleep 20' TERM
+        wait
+    """)
+    wrapper.chmod(0o755)
+    cluster.run_local_command("start", environment={"PATH": f"{wrapper.parent}:{os.environ['PATH']}"})
+    with subprocess.Popen([STORYLOG_BINARY, "local", "stop", "--directory", cluster.directory]) as stop:
+        wait_until(lambda: signal_marker.exists() or stop.poll() is not None)
+        stop.kill()
+
+    cluster.start_nodes()
+    cluster.run_client_command("append", "local/story", "stored")
 
 
 def test_start_reuses_processes_ports_and_data(cluster):
