@@ -1,3 +1,4 @@
+#include "core/names.h"
 #include "http/read_thread.h"
 #include "http/routes.h"
 #include "http/token_monitor.h"
@@ -8,6 +9,9 @@ namespace {
 
 // Further batches are read only once the client has received all but this much of the previous ones.
 constexpr size_t kMaxQueuedBytes = 64 * kKiB;
+// The number of connections bounds smaller chunks. A read whose last chunk was larger reserves the next one's memory.
+constexpr size_t kMaxUnchargedChunkBytes = 192 * kKiB;
+constexpr size_t kFirstChunkReservationBytes = kMiB;
 // Below the idle timeouts of proxies, and above the default timeout, whose error thus still has its own status.
 constexpr Duration kHeartbeatInterval = 15s;
 // A follow with a relative start and no batch sends its start as an id after this time.
@@ -58,10 +62,13 @@ class ReadHandler final : public RequestHandler {
                       return std::make_unique<RangeReader>(session, std::vector{source}, options);
                     },
                     format_batch},
+        account_(thread.get_response_budget(), std::string(get_chronicle_name(call.source))),
+        timeout_(options.timeout),
         heartbeat_timer_(call.get_session().get_runtime().create_timer()),
         token_monitor_(call, std::bind_front(&ReadHandler::refuse_token, this)) {
     // A client that reconnects without an id would get a later start.
     if (!Format::kIsEndless || !options.start || !std::holds_alternative<Now>(*options.start)) return;
+    has_backlog_ = std::get<Now>(*options.start).offset < 0s;
     definition_.on_start_cursor = call.scope.bind([this](const std::string& cursor) {
       schedule_heartbeat(kStartIdDelay, fmt::format(": start\nid: {}\n\n", cursor));
     });
@@ -73,16 +80,32 @@ class ReadHandler final : public RequestHandler {
   }
 
   void finish_body() override {
-    if (Format::kIsEndless) {
-      response_.mark_endless();
-      schedule_heartbeat();
-    }
+    if (Format::kIsEndless) response_.mark_endless();
+    if (!has_backlog_ || account_.try_reserve(kFirstChunkReservationBytes)) return start_read();
+    account_.wait_for_reservation(kFirstChunkReservationBytes, /*is_first_chunk=*/true, [this] { start_read(); });
+    schedule_refusal(timeout_);
+  }
+
+ private:
+  // The read waits for as long as the chronicle's queue advances.
+  void schedule_refusal(Duration delay) {
+    heartbeat_timer_->start(delay, [this] {
+      const Duration stall_duration = account_.get_stall_duration();
+      if (stall_duration < timeout_) return schedule_refusal(timeout_ - stall_duration);
+      send_error(make_error(ErrorCode::kOverloaded,
+                            "slow readers have held the chronicle's share of this coordinator's {} MiB for HTTP "
+                            "responses for timeout={}",
+                            ResponseBudget::kDefaultCapacityBytes / kMiB, timeout_));
+    });
+  }
+
+  void start_read() {
+    Format::kIsEndless ? schedule_heartbeat() : heartbeat_timer_->cancel();
     read_id_ = thread_.start_read(std::move(definition_), [this](Result<ReadThread::Chunk> chunk) {
       chunk ? send_chunk(std::move(*chunk)) : send_error(chunk.error());
     });
   }
 
- private:
   static std::string format_batch(const EventBatch& batch) {
     std::string output;
     output.reserve(estimate_json_bytes(batch.events));
@@ -104,14 +127,29 @@ class ReadHandler final : public RequestHandler {
     if (Format::kIsEndless) schedule_heartbeat();
     if (!response_.has_started()) response_.start_stream(Status::kOk, Format::kContentType);
     const bool is_drained = response_.get_queued_bytes() <= kMaxQueuedBytes;
+    const size_t chunk_bytes = chunk.text.size();
     response_.write_chunk(std::move(chunk.text));
     token_monitor_.record_output();
+    const bool is_charged = response_.get_queued_bytes() > kMaxQueuedBytes + kMaxUnchargedChunkBytes;
+    account_.set_unsent_bytes(is_charged ? response_.get_queued_bytes() : 0);
     if (chunk.is_last) {
       stop_timers();
-      return response_.finish_stream();
+      if (!is_charged) return response_.finish_stream();
+      return response_.wait_for_drain(kMaxQueuedBytes, [this] { response_.finish_stream(); });
     }
-    if (is_drained) return thread_.request_chunks(read_id_);
-    response_.wait_for_drain(kMaxQueuedBytes, [this] { thread_.request_chunks(read_id_); });
+    if (is_drained && try_request_chunks(chunk_bytes)) return;
+    response_.wait_for_drain(kMaxQueuedBytes, [this, chunk_bytes] {
+      account_.set_unsent_bytes(0);
+      if (try_request_chunks(chunk_bytes)) return;
+      account_.wait_for_reservation(chunk_bytes, /*is_first_chunk=*/false,
+                                    [this] { thread_.request_chunks(read_id_); });
+    });
+  }
+
+  bool try_request_chunks(size_t expected_bytes) {
+    if (expected_bytes > kMaxUnchargedChunkBytes && !account_.try_reserve(expected_bytes)) return false;
+    thread_.request_chunks(read_id_);
+    return true;
   }
 
   void stop_timers() {
@@ -120,12 +158,13 @@ class ReadHandler final : public RequestHandler {
   }
 
   void refuse_token(const Error& error) {
-    thread_.end_read(std::exchange(read_id_, 0));
+    if (read_id_ != 0) thread_.end_read(std::exchange(read_id_, 0));
     send_error(error);
   }
 
   void send_error(const Error& error) {
     stop_timers();
+    account_.set_unsent_bytes(0);
     if (!response_.has_started()) return response_.send_error(error);
     response_.write_chunk(Format::format_error(error));
     response_.abort_stream();
@@ -134,7 +173,10 @@ class ReadHandler final : public RequestHandler {
   ResponseWriter& response_;
   ReadThread& thread_;
   ReadThread::ReadDefinition definition_;
-  const std::unique_ptr<Timer> heartbeat_timer_;
+  ResponseBudget::Account account_;
+  const Duration timeout_;
+  bool has_backlog_ = true;                       // Events may precede the request.
+  const std::unique_ptr<Timer> heartbeat_timer_;  // Before start_read, it ends the wait for memory.
   TokenMonitor token_monitor_;
   uint64_t read_id_ = 0;
 };

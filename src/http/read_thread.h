@@ -10,6 +10,7 @@
 
 #include "client/read/range_reader.h"
 #include "client/read/summary_reader.h"
+#include "http/protocol/response_budget.h"
 #include "http/session_pool.h"
 
 namespace storylog::http {
@@ -49,6 +50,8 @@ class ReadThread {
   // Returns the id of a new read that has no chunks. `callback` may run after end_read, and be destroyed on any thread.
   uint64_t start_summary(std::string token, std::string source, SummaryOptions options, Callback<Summary> callback);
   void end_read(uint64_t read_id);
+  // The callers of start_read and request_chunks charge their large chunks to it.
+  ResponseBudget& get_response_budget() { return response_budget_; }
 
  private:
   struct Consumer {
@@ -83,6 +86,7 @@ class ReadThread {
   void deliver_chunks();
 
   LinuxRuntime& service_runtime_;
+  ResponseBudget response_budget_{service_runtime_};
   std::map<uint64_t, Consumer> consumers_;
   std::set<uint64_t> pipelined_reads_;  // They may have requested several chunks.
   std::deque<std::pair<uint64_t, Result<Chunk>>> undelivered_chunks_;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr size_t kMaxUnqueuedSourceCount = 64;
 constexpr size_t kMinGrantBytesPerSource = 16 * kKiB;
+constexpr uint32_t kScarcePageBytes = 128 * kKiB;
 constexpr Duration kPollInterval = 10ms;  // Other sessions release their grants without a notification.
 constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kStallDuration = 250ms;
@@ -39,15 +40,23 @@ ReadAllowance::ReadAllowance(Runtime& runtime, ReadBudget& budget, Queue& queue,
 ReadAllowance::~ReadAllowance() {
   leave_queue();
   release_grant();
+  budget_.ungranted_bytes -= ungranted_bytes_;
   if (is_fetching_) --budget_.fetching_read_count;
 }
 
 void ReadAllowance::start_update(bool is_consumer_waiting) {
   usage_.max_request_count =
       std::clamp<size_t>(ReadBudget::kRequestCapacity / (budget_.fetching_read_count + 1), 1, request_window_);
+  usage_.page_bytes = is_memory_scarce() ? std::min(page_bytes_, kScarcePageBytes) : page_bytes_;
   if (!is_consumer_waiting) return;
   is_consumer_waiting_ = true;
   usage_.is_suspended = is_linked();
+}
+
+void ReadAllowance::limit_prefetching() { usage_.is_suspended |= is_memory_scarce(); }
+
+bool ReadAllowance::is_memory_scarce() const {
+  return grant_bytes_ == 0 && budget_.ungranted_bytes > ReadBudget::kUngrantedCapacityBytes;
 }
 
 void ReadAllowance::record_batch_delivery() {
@@ -67,6 +76,10 @@ void ReadAllowance::finish_update() {
   const bool is_fetching = usage_.request_count > 0;
   if (std::exchange(is_fetching_, is_fetching) != is_fetching)
     is_fetching ? ++budget_.fetching_read_count : --budget_.fetching_read_count;
+  if (const size_t size_bytes = grant_bytes_ == 0 ? usage_.buffered_bytes : 0; size_bytes != ungranted_bytes_) {
+    budget_.ungranted_bytes += size_bytes;
+    budget_.ungranted_bytes -= std::exchange(ungranted_bytes_, size_bytes);
+  }
   if (grant_bytes_ == 0) return;
   if (!is_fetching && usage_.deferred_stories.empty() && usage_.buffered_bytes <= kBaseBytes / 4)
     return release_grant();

@@ -12,10 +12,13 @@ namespace storylog {
 // The memory and the requests that all reads of a process divide. Thread-safe.
 struct ReadBudget {
   static constexpr size_t kCapacityBytes = 512 * kMiB;
+  // Beyond this sum of `ungranted_bytes`, reads without a grant fetch small pages, and only for a waiting consumer.
+  static constexpr size_t kUngrantedCapacityBytes = 128 * kMiB;
   static constexpr size_t kRequestCapacity = 1024;
 
   std::atomic<size_t> granted_bytes = 0;
-  std::atomic<size_t> selected_bytes = 0;  // Held for `last` and `latest`. They have a capacity of their own.
+  std::atomic<size_t> ungranted_bytes = 0;  // Buffered by the reads that have no grant.
+  std::atomic<size_t> selected_bytes = 0;   // Held for `last` and `latest`. They have a capacity of their own.
   std::atomic<size_t> queued_read_count = 0;
   std::atomic<size_t> fetching_read_count = 0;
 };
@@ -43,6 +46,8 @@ class ReadAllowance : public boost::intrusive::list_base_hook<> {
 
   // Must be called at the start of each update.
   void start_update(bool is_consumer_waiting);
+  // Must be called after the update has taken a batch, and before its requests.
+  void limit_prefetching();
   void record_batch_delivery();
   // A server's overload lowers the number of concurrent requests, and each answer raises it again.
   void record_reply(bool is_overloaded);
@@ -52,6 +57,7 @@ class ReadAllowance : public boost::intrusive::list_base_hook<> {
  private:
   // Implements ReadUsage::request_memory.
   void request_memory(size_t min_bytes);
+  bool is_memory_scarce() const;
   bool try_raise_grant(size_t size_bytes);
   void release_grant();
   void join_queue();
@@ -66,7 +72,9 @@ class ReadAllowance : public boost::intrusive::list_base_hook<> {
   ReadUsage& usage_;
   Task on_change_;
   std::unique_ptr<Timer> timer_;  // Runs poll_budget for the first queued read, and review_grant for a holder.
+  const uint32_t page_bytes_ = usage_.page_bytes;
   size_t grant_bytes_ = 0;
+  size_t ungranted_bytes_ = 0;  // Its part of ReadBudget::ungranted_bytes.
   size_t next_grant_bytes_ = kDefaultGrantBytes;
   size_t request_window_ = ReadUsage::kMaxRequestCount;
   bool is_fetching_ = false;

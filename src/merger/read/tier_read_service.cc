@@ -7,6 +7,8 @@ namespace storylog {
 namespace {
 
 constexpr Duration kCloseWait = 500ms;
+// One message below the amount at which the server closes the connection, and so fails all reads of the session.
+constexpr size_t kMaxQueuedReplyBytes = 3 * kMaxMessageBytes;
 
 Result<void> validate_request(const ReadTierRequest& request) {
   if (request.tier && request.tier != Tier::kMerged && request.tier != Tier::kArchive) {
@@ -75,6 +77,8 @@ void TierReadService::send_page(const ReadTierRequest& request, const Result<Tie
   if (!page && page.error().code == ErrorCode::kDataLoss)
     scrubber_.inspect_position(request.story, request.position.timestamp);
   if (!page) return responder.send_error(page.error());
+  if (!page->records.empty() && responder.get_queued_bytes() > kMaxQueuedReplyBytes)
+    return responder.send_error({ErrorCode::kOverloaded, "the client has not received its earlier pages"});
   const TierWatermarks watermarks = get_watermarks(*page->record);
   const ReadTierReply reply{page->next_position,
                             watermarks.merged_through,

@@ -1,5 +1,6 @@
 import contextlib
 import http.client
+import json
 import time
 
 from support.http_client import HttpClient, encode_lines, make_story_url
@@ -21,3 +22,20 @@ def test_a_slow_reader_keeps_its_connection(start_cluster):
                     time.sleep(0.03)  # About 200 KB per http.idle_timeout.
 
     assert line_count == event_count + 1
+
+
+def test_reads_beyond_the_response_budget_wait_and_finish(start_cluster):
+    api = HttpClient(start_cluster(mergers=0))
+    url = make_story_url("fleet")
+    api.send_request(url, {"payload": "x" * 300_000})
+    # Each read reserves memory until its range has closed, and the chronicle's share suffices for 512.
+    request = f"GET {url}?last=1&end=now%2B2s&wait=1m&timeout=1m HTTP/1.1\r\n\r\n".encode()
+    with contextlib.ExitStack() as stack:
+        connections = [stack.enter_context(api.open_socket()) for _ in range(700)]
+        for connection in connections:
+            connection.sendall(request)
+        for connection in connections:
+            response = stack.enter_context(http.client.HTTPResponse(connection))
+            response.begin()
+            event, verdict = map(json.loads, response)
+            assert (len(event["payload"]), verdict["verdict"]) == (300_000, "complete")

@@ -71,6 +71,36 @@ TEST_F(ReadBudgetTest, ReadsThatStartTogetherDivideTheRequests) {
               testing::AllOf(testing::Gt(400), testing::Lt(5 * ReadBudget::kRequestCapacity)));
 }
 
+TEST_F(ReadBudgetTest, StalledReadBuffersNothingWhileMemoryIsScarce) {
+  constexpr size_t kUngrantedBytes = ReadBudget::kUngrantedCapacityBytes + 1;
+  budget_.granted_bytes = ReadBudget::kCapacityBytes;
+  model.create_story("large/story");
+  for (int index = 0; index < 10; ++index, simulator.run_for(1ms))
+    model.append_event("large/story", "probe", std::string(kMiB, 'x'));
+  simulator.run_for(100ms);
+  for (const size_t foreign_bytes : {size_t{0}, kUngrantedBytes}) {
+    budget_.ungranted_bytes = foreign_bytes;
+    auto read = start_read(ReplayOptions{}, {"large/story"});
+    read->batch_delay = 1s;
+    simulator.run_for(3500ms);
+    EXPECT_EQ(budget_.ungranted_bytes > foreign_bytes, foreign_bytes == 0);
+    wait_until_finished(*read);
+    expect_complete(*read, "large/story");
+    read.reset();
+    EXPECT_EQ(budget_.ungranted_bytes, foreign_bytes);
+  }
+}
+
+TEST_F(ReadBudgetTest, ReplaysAndFollowsFinishWhileMemoryIsScarce) {
+  budget_.ungranted_bytes = ReadBudget::kUngrantedCapacityBytes + 1;
+  expect_complete(*run_replay({}, {"wide"}), "wide");
+  budget_.granted_bytes = ReadBudget::kCapacityBytes;
+  expect_complete(*run_replay({.end = simulator.get_time() - 90ms, .wait = 0s}, {"wide/17"}), "wide/17");
+  const auto read = start_read(FollowOptions{}, {"wide/17"});
+  for (int index = 0; index < 10; ++index, simulator.run_for(200ms)) model.append_event("wide/17", "probe", "new");
+  EXPECT_EQ(read->final_events.size(), 30);
+}
+
 TEST_F(ReadBudgetTest, FollowHoldsNoGrantOnceItHasCaughtUp) {
   const auto read = start_read(FollowOptions{}, {"wide"});
   simulator.run_for(200ms);

@@ -1,1 +1,1 @@
-storylog_add_test(http storylog_http_protocol)
+storylog_add_test(http storylog_http_protocol storylog_simulator)

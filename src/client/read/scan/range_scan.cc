@@ -94,6 +94,7 @@ std::optional<Result<EventBatch>> RangeScan::advance_scan(bool takes_batch) {
   if (error) return takes_batch ? std::optional<Result<EventBatch>>(*error) : std::nullopt;
 
   std::optional<Result<EventBatch>> batch = takes_batch ? take_batch() : std::nullopt;
+  if (batch) context_.get_allowance().limit_prefetching();
   mark_waiting_stories();
   evict_latest_buffers();
   for (const auto& registry : registries_) registry->request_pages();
