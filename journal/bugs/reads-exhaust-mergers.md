@@ -22,7 +22,7 @@ would serialize ordinary summaries.
 | 12 `latest` reads of 3 million runs | Over 6 GiB | 0.4 GiB |
 | 120 of them, for 20 s | | 0.5 GiB |
 | Then 20 summaries with 32 fields, and 64 with one | | 1.2 and 1.4 GiB |
-| Archiving 20 million runs | Over 4 GiB | 1.4 GiB |
+| Archiving 20 million runs | Over 4 GiB | 1.4 GiB, and 1.7 in a second run |
 
 On four busy cores, the concurrent `latest` reads had not ended when they were stopped. One alone returned all 3 million events.
 

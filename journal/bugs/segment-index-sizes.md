@@ -19,5 +19,7 @@ Each gives `DATA_LOSS`, after which a merger tries the other copy. The fuzzer's 
 
 **Tests.** `RejectsImpossibleSizesWithAValidChecksum`, `DecodesNoMoreThanABlockDeclares` and `ReportsAnExtentThatExceedsItsObject`.
 
-**Untried.** Manifests, file tables, summaries and run tables are limited to 256 MiB after decompression, but their decoded structs
-can be many times larger. `restore_manifest_object` pads a file up to an offset from its summary.
+**The same mistake in other records (K86),** found by reading during that fix. Manifests, file tables and summaries were limited to 256 MiB after decompression, but an empty element takes two bytes there
+and over 100 in memory. `unseal_record` now measures the elements of a record above 1 MiB first, at the cost of a second pass, and refuses more than 256 MiB of them. Run tables and the sections of statistics have
+[limits](reads-exhaust-mergers.md) too. `restore_manifest_object` padded a file up to any offset in its summary, and now refuses one above 256 MiB.
+The tests are `DecodesNoRecordThatExpandsBeyondTheLimit` and `PadsNoObjectUpToAnImpossibleOffset`.

@@ -13,6 +13,8 @@ namespace storylog {
 namespace {
 
 constexpr uint64_t kMaxSummaryBytes = 256 * kMiB;  // Protects against a damaged size field.
+// A shared object has up to 64 manifests, each with a run table and a joined copy of at most 1 MiB.
+constexpr uint64_t kMaxManifestOffset = 256 * kMiB;
 constexpr int kMaxReadAttemptCount = 3;
 
 std::string make_summary_prefix(size_t directory_index) { return fmt::format("summaries/{:02x}/", directory_index); }
@@ -137,6 +139,11 @@ Result<void> restore_manifest_object(ObjectStore& store, const Extent& extent) {
   if (!summary) return summary.error();
   if (summary->manifests.empty())
     return make_error(ErrorCode::kDataLoss, "archive object {} has no manifest", make_summary_key(extent));
+  for (const SegmentFileEntry& entry : summary->entries) {
+    if (entry.extent.bytes.offset <= kMaxManifestOffset) continue;
+    return make_error(ErrorCode::kDataLoss, "archive object {} has an entry at offset={}; the limit is {}",
+                      make_summary_key(extent), entry.extent.bytes.offset, kMaxManifestOffset);
+  }
   SegmentFileDraft draft{.table = {.file = extent.file}};
   const auto add_entry = [&](const SegmentFileEntry& entry, std::string_view bytes) {
     draft.table.entries.push_back(entry);

@@ -89,6 +89,13 @@ TEST_F(FileSummaryTest, KeepsThePagesOfAnObjectThatWasRestoredWithoutItsExpiredP
   EXPECT_EQ(*read_archived_ranges(store_, kFile, {last_range}, location), last_page);
 }
 
+TEST_F(FileSummaryTest, PadsNoObjectUpToAnImpossibleOffset) {
+  original_.table.entries.back().extent.bytes.offset = uint64_t{1} << 62;
+  write_summary(false);
+  EXPECT_EQ(restore_manifest_object(store_, {.file = kFile}).error().code, ErrorCode::kDataLoss);
+  EXPECT_FALSE(store_.get_objects().contains(make_archive_key(kFile)));
+}
+
 TEST_F(FileSummaryTest, ReportsADamagedSummaryAsDataLoss) {
   write_summary(false);
   store_.get_objects().at(make_summary_key(kFile)).back() ^= 1;
