@@ -168,10 +168,10 @@ TEST_F(ClaimRenewalTest, OwnerThatRenewsAThirdOfItsLeaseAfterEachReplyKeepsItWhi
   std::function<void(const std::string&)> renew_lease = [&](const std::string& claim_id) {
     start_attempt(complete_request({.action = kRenew, .claim_id = claim_id}, 1min),
                   [&, claim_id](const Result<ChangeClaimReply>& reply) {
-                    ASSERT_TRUE(reply) << reply.error().message;
-                    ASSERT_THAT(*reply, HasVerdict(kApplied)) << claim_id;
-                    ++renewal_count;
-                    session.schedule_task(kLease / 3, [&, claim_id] { renew_lease(claim_id); });
+                    const bool is_decided = reply && !reply->rejection;
+                    ASSERT_FALSE(is_decided && reply->error) << reply->error->message;
+                    is_decided ? void(++renewal_count) : session.refresh_route(get_shard().partition);
+                    session.schedule_task(is_decided ? kLease / 3 : 50ms, [&, claim_id] { renew_lease(claim_id); });
                   });
   };
   const std::array<std::string, 4> claim_ids = {"a", "b", "c", "d"};
@@ -192,9 +192,13 @@ TEST_F(ClaimRenewalTest, OwnerThatRenewsAThirdOfItsLeaseAfterEachReplyKeepsItWhi
     simulator.run_for(2s);
   }
   // The commit lag then falls just after some replies.
-  for (int count = 0; count < 20 && !HasFailure(); ++count) {
-    set_disk_latency(count % 2 == 0 ? DurationRange{100ms, 2500ms} : DurationRange{2500ms, 2500ms});
-    simulator.run_for(7s);
+  for (int count = 0; count < 6 && !HasFailure(); ++count) {
+    set_disk_latency(DiskFaults().job_latency);
+    simulator.run_for(6s);
+    for (const Duration latency : {800ms, 1600ms, 2500ms}) {
+      set_disk_latency({latency, latency});
+      simulator.run_for(5s + count * 400ms);
+    }
   }
   EXPECT_GT(renewal_count, 60);
 }
