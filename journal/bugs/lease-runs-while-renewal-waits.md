@@ -34,3 +34,7 @@ former peak could be reset just after a commit, before the owner had its reply. 
 has not committed for a second. A tester showed a double launch with it: with fsyncs that rose to 1.6 s, an owner that renewed 1.3 s after each reply lost its lease of 3.9 s. The lease restarts when the renewal
 arrives, the reply takes seconds, and the clock trails by that lag for only one second after it. The simulated owner had renewed after 130 ms. A delayed job is better than a second launch, so the change is reverted.
 A fix must restart the lease when the reply is sent.
+`ClaimRenewalTest.OwnerThatRenewsAThirdOfItsLeaseAfterEachReplyKeepsItWhileDisksSlowDown` shows that double launch if the change is applied again. It needs disks that become fast again just after a reply.
+
+**A sudden delay.** A tester saw all renewals stop when every keeper's fsyncs rose to 1-2 s at once. In one run with 1.6 s for 25 s, the last renewals took 6 to 8.5 s, and no lease or epoch was lost. Each leader had logged
+that both followers missed its timeout of 2 s, which two such syncs exceed. A stream then sends one entry at a time until it is acknowledged, which may explain the delay. A complete stop did not recur, and nothing was changed.

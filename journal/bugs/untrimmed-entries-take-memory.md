@@ -16,3 +16,4 @@
 A compacted entry that is compressed stays unpacked; it has an open event, which the index counts. A bound needs the locations to be read from the WAL files.
 
 **Tests.** `EntryStoreTest.EmptyEntriesTakeUnder32BytesOfMemoryEach`, which was an expected failure, and `EvictedEntriesKeepTheirRecordsAndShrinkTheCache`.
+The tester's script passes. In a run of 4 minutes instead of 10, a keeper grew from 32 to 38 MiB in the second half, which includes the compaction's buffers.
