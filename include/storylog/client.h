@@ -229,7 +229,7 @@ class KeepAlive {
 // The first append creates the story and its chronicle.
 class Story : public EventSource {
  public:
-  // Concurrent appends share requests.
+  // Concurrent appends without an operation id share requests.
   AppendResult append(const NewEvent& event, Duration timeout = kDefaultTimeout) const;
   void append(const NewEvent& event, Duration timeout, AppendCallback callback) const;
 

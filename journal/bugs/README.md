@@ -115,6 +115,7 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded
 - [run-cannot-end-stopped-command](run-cannot-end-stopped-command.md): A signal to `storylog run` does not end a stopped command
 - [run-exhausts-descriptors-in-flight](run-exhausts-descriptors-in-flight.md): `run` keeps the user's other programs from passing descriptors
+- [run-filters-stall-mergers](run-filters-stall-mergers.md): Replays with many `run_ids` made other chronicles' reads fail
 - [run-loses-control-of-job](run-loses-control-of-job.md): `storylog run` cannot stop a job that leaves its process group, or kills it without a delay
 - [run-owner-and-credentials](run-owner-and-credentials.md): Two `storylog run` processes share an owner, and a command gets no credentials
 - [shorter-retention-ends-lease](shorter-retention-ends-lease.md): A shorter retention ends a running lease and its fence
@@ -164,6 +165,7 @@ The client keeps durable queues in directories that other processes change.
 - [spool-shared-failures](spool-shared-failures.md): A spooled writer's flush succeeded although its event was refused
 - [spool-stores-expired-event](spool-stores-expired-event.md): A spool stored an expired event again
 - [spool-timeout-counts-ticks](spool-timeout-counts-ticks.md): A starved job's spooled exit took longer than 3 s
+- [spooled-pipe-stops-reading](spooled-pipe-stops-reading.md): A spooled pipe stopped reading under a rate quota, and a signal then dropped its lines
 - [spools-prevent-reconnection](spools-prevent-reconnection.md): At the descriptor limit, a spooling client did not recover after an outage
 - [stalled-spool-disk-stops-client](stalled-spool-disk-stops-client.md): A stalled spool disk stopped the whole client
 - [watcher-waits-for-other-story](watcher-waits-for-other-story.md): `spool flush --watch` sent no other story while one was slow
@@ -242,6 +244,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [newest-object-lost](newest-object-lost.md): `archive verify` cannot notice the loss of the newest object with its summary
 - [older-restore-invalidates-backup](older-restore-invalidates-backup.md): After the restore of an older backup, the next backup can make the usual location unrestorable
 - [outdated-mirror-wins-recovery](outdated-mirror-wins-recovery.md): A directory that had missed a restore made a recovery refuse all current ones
+- [overlapping-deletions-leave-no-backup](overlapping-deletions-leave-no-backup.md): Two overlapping `backup delete` commands left no backup
 - [paused-backup-deletion](paused-backup-deletion.md): A paused `backup delete` removed objects of a later backup
 - [recovered-log-end](recovered-log-end.md): Recovery left a new epoch out of the progress file
 - [recovery-admits-outdated-directory](recovery-admits-outdated-directory.md): A recovery admitted a directory that had missed an earlier one
@@ -273,6 +276,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [slow-backup-becomes-latest](slow-backup-becomes-latest.md): A slow backup with older content became `latest`
 - [slow-backup-repeats-ids](slow-backup-repeats-ids.md): A slow backup had an operation id twice
 - [stale-archive-metadata](stale-archive-metadata.md): One merger's fault froze the archive's metadata
+- [stalled-restore-replaces-live-archive](stalled-restore-replaces-live-archive.md): A stalled `backup restore --replace` replaced an archive that was in use again
 - [superseded-torn-metadata](superseded-torn-metadata.md): A torn, superseded metadata object blocked a restore
 - [undetected-mixed-histories](undetected-mixed-histories.md): A location with two histories passes verification if their revisions ascend
 - [unknown-range-future-events](unknown-range-future-events.md): After a restore, a lost event with a future timestamp read as complete and empty
@@ -420,6 +424,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [idle-pack-outlives-retention](idle-pack-outlives-retention.md): The pack of an idle story spanned more than a quarter of its retention
 - [last-with-small-pages](last-with-small-pages.md): `last` on a chronicle took a round trip for each candidate if its pages were small
 - [late-put-makes-pack-young](late-put-makes-pack-young.md): A late PUT made a published pack young again
+- [lookup-waits-for-a-substitutes-rebuild](lookup-waits-for-a-substitutes-rebuild.md): After a zone's loss, a lookup waited for a merger that had to build the index
 - [lookup-waits-for-substitute-holder](lookup-waits-for-substitute-holder.md): An id lookup waited for a lost merger that was no holder
 - [lookups-wait-for-a-rebuild](lookups-wait-for-a-rebuild.md): Lookups waited for a rebuild of the id index
 - [merger-drain-ignores-zones](merger-drain-ignores-zones.md): The drain of a second zone's last merger stopped all merging
@@ -448,6 +453,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [accept-jump-on-last-machine](accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
 - [cold-start-by-a-minority](cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
 - [cold-start-follows-keepers-clocks](cold-start-follows-keepers-clocks.md): A cold start followed the keepers' wall clocks
+- [cut-off-balancer-erases-standbys](cut-off-balancer-erases-standbys.md): A balancer that reaches etcd but no keeper keeps its role, and erases every standby
 - [deadlines-after-clock-step](deadlines-after-clock-step.md): After a step of the cluster time, a connected client's claim calls and appends fail
 - [delayed-first-clock-sample](delayed-first-clock-sample.md): A coordinator's delayed first sample shifted the cluster time
 - [denied-member-list](denied-member-list.md): `status` was never healthy if etcd denied the list of its members
@@ -463,6 +469,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [repeated-registrations](repeated-registrations.md): Repeated ids stalled the keepers of a split story
 - [restart-loop-fills-partition-record](restart-loop-fills-partition-record.md): A keeper that restarted in a loop stopped its partitions for good
 - [retried-slow-leader-freeze](retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
+- [salvage-ignores-removed-follower](salvage-ignores-removed-follower.md): A reopening discarded the intact log of a removed follower
 - [slow-disk-stops-two-keepers](slow-disk-stops-two-keepers.md): With one keeper down, slow fsyncs on another stopped all appends
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [standby-and-assignee-alternate](standby-and-assignee-alternate.md): A starved follower and a standby kept replacing each other
@@ -476,6 +483,8 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [acceptance-test-races-with-upload](acceptance-test-races-with-upload.md): A test of `accept-loss` failed if a merge came first
 - [append-file-input-end](append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
 - [batch-refusals](batch-refusals.md): One event's refusal failed its whole batch
+- [busy-story-falls-behind-in-the-archive](busy-story-falls-behind-in-the-archive.md): A busy story fell ever further behind a saturated archive
+- [campaign-stalls-reads-beyond-idle-timeout](campaign-stalls-reads-beyond-idle-timeout.md): The fault campaign stalled HTTP reads for longer than the server allows
 - [check-accepts-other-host](check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checker-misses-expiry-on-lagging-keeper](checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reported the reuse of an expired id as a duplicate
 - [chronicle-token-reads-need-etcd](chronicle-token-reads-need-etcd.md): While etcd is down, a token for one chronicle cannot read merged events
@@ -483,18 +492,22 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [concurrent-appends-overloaded](concurrent-appends-overloaded.md): Concurrent appends above 256 MiB failed at once
 - [concurrent-node-removals](concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [corrupt-gzip-stream](corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
+- [cut-off-poller-stops-merging](cut-off-poller-stops-merging.md): Merging stopped while one merger was cut off from the others
 - [dataclass-dict-payload](dataclass-dict-payload.md): A dataclass that subclasses `dict` got other bytes than in 0.4.0
 - [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [empty-endpoint](empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](empty-range-without-rights.md): A token without the read right got the verdict of an empty range
+- [etcd-snapshot-goes-unnoticed](etcd-snapshot-goes-unnoticed.md): A restored snapshot of etcd went unnoticed
 - [event-stream-has-no-start-id](event-stream-has-no-start-id.md): An HTTP follow from `now` skipped events when it reconnected
 - [expired-bytes-count-towards-quota](expired-bytes-count-towards-quota.md): Expired events count towards `stored_bytes` for ten minutes
 - [extreme-intervals-and-starts](extreme-intervals-and-starts.md): A long `tiers.collect_interval` overflowed, and the highest start hung a replay
+- [fast-writer-on-a-slower-path](fast-writer-on-a-slower-path.md): A fast writer fell behind when its path became slower
 - [fields-and-order-of-summaries](fields-and-order-of-summaries.md): `fields` turned NaN into text, and rows without a run id sorted first
 - [http-exhausts-coordinators](http-exhausts-coordinators.md): HTTP requests exhaust a coordinator's memory
 - [http-reset-drops-results](http-reset-drops-results.md): The reset of an HTTP/1.0 connection discarded results
 - [http-response-outlives-token](http-response-outlives-token.md): An HTTP read went on after its token had expired or been revoked
 - [http-slow-reader](http-slow-reader.md): An HTTP replay was cut off although its client read
+- [interrupted-local-stop](interrupted-local-stop.md): After an interrupted `local recover` or `local stop`, the next command fails
 - [json-stream-not-streamed](json-stream-not-streamed.md): A chunked `application/json` stream was not streamed
 - [last-coordinator-removed](last-coordinator-removed.md): `node remove` removed the last coordinator
 - [last-skips-nan](last-skips-nan.md): A summary's `last` skipped NaN, so a diverged run ranked by its earlier loss
@@ -502,6 +515,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [late-now-uses-up-wait](late-now-uses-up-wait.md): A replay to `now` was incomplete if `now` took long to resolve
 - [later-lines-overtake-timeout](later-lines-overtake-timeout.md): After a timeout, `append --file` stored a run's later lines first
 - [long-corrupt-gzip-member](long-corrupt-gzip-member.md): A corrupt gzip member above 6 MiB stored altered events
+- [lost-takes-use-rate-quota](lost-takes-use-rate-quota.md): Takes that lost used up a rate quota
 - [manual-contradictions](manual-contradictions.md): Pages of the manual contradicted each other
 - [many-tokens-stall-http](many-tokens-stall-http.md): With over 256 active tokens, a coordinator's HTTPS stalled, and leases were lost
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
@@ -515,22 +529,31 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [otlp-drops-records](otlp-drops-records.md): OTLP dropped records with status 200
 - [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
+- [pending-takes-saturate-leader](pending-takes-saturate-leader.md): Pending takes saturated their leader
 - [piped-lines-out-of-order](piped-lines-out-of-order.md): A pipe stored later lines while earlier ones were missing
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
 - [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
 - [raw-status-hides-valid-lines](raw-status-hides-valid-lines.md): `format=raw` gave a status that shippers drop for a batch with valid lines
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
+- [relay-probe-times-out](relay-probe-times-out.md): A new writer with long round trips found its relay late
 - [removal-waits-for-backlog](removal-waits-for-backlog.md): A follower's removal stopped appends until the other follower had its whole backlog
 - [repeated-upload-reorders-run](repeated-upload-reorders-run.md): A repeated HTTP upload stored a run's later lines first
 - [replace-fails-on-unreadable-metadata](replace-fails-on-unreadable-metadata.md): One unreadable metadata object fails `backup restore --replace`
+- [replace-skips-checks-without-marker](replace-skips-checks-without-marker.md): `restore --replace` skipped its checks if a bucket lacked its marker
+- [replaced-writer-waits-for-revoked-bound](replaced-writer-waits-for-revoked-bound.md): After an accepted loss, a replaced owner's fenced appends timed out
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
+- [resend-handler-loses-events](resend-handler-loses-events.md): The manual's `resend` handler lost the events of a second error
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
+- [restart-counts-expired-bytes](restart-counts-expired-bytes.md): After a coordinator's restart, expired bytes count towards the quota again
 - [revocation-evicts-other-tokens](revocation-evicts-other-tokens.md): Any revocation made nodes forget the other idle tokens
 - [revocation-test-assumes-a-gap](revocation-test-assumes-a-gap.md): The test of a lost revocation assumed a gap that it had not made
+- [s3-retries-one-address](s3-retries-one-address.md): All attempts of an S3 request went to the address that answered 503 (T7)
+- [shard-records-outgrow-an-entry](shard-records-outgrow-an-entry.md): Shard records could outgrow a log entry, which aborts each leader in turn
 - [simulated-fault-outlasts-its-wait](simulated-fault-outlasts-its-wait.md): A simulated fault lasted longer than the wait for its end
 - [simulated-operator-omits-accept-jump](simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulated-operator-removes-unregistered-node](simulated-operator-removes-unregistered-node.md): The simulated operator waited for the removal of a node that never registered
 - [simulation-cpu-limit](simulation-cpu-limit.md): Seed 300200052 exceeds its CPU limit on 0.3.0
+- [slow-http-readers-exhaust-memory](slow-http-readers-exhaust-memory.md): Slow HTTP readers take a coordinator above 4 GiB
 - [slow-uplink-resends-events](slow-uplink-resends-events.md): A slow or long link made a writer resend its events until they timed out
 - [status-discards-slow-reply](status-discards-slow-reply.md): `status --timeout 2s` failed just after a merger was paused
 - [status-is-slow-at-full-size](status-is-slow-at-full-size.md): `status` got no reply at full size
@@ -538,6 +561,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stuck-handoff-status](stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
+- [untrimmed-entries-take-memory](untrimmed-entries-take-memory.md): Untrimmed entries took memory outside a keeper's budget
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token
 - [wait-notice-fails-test](wait-notice-fails-test.md): A test failed for the notice of a slow flush
 - [web-page-misstates-data](web-page-misstates-data.md): The page showed stale, expired or deleted data as complete, and ranked unlike a summary

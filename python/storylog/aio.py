@@ -243,7 +243,7 @@ class Story(EventSource, StoryClaims):
         occurred_at: Time | None = None,
         timeout: Duration = DEFAULT_TIMEOUT_SECONDS,
     ) -> Acknowledgement:
-        """Store an event exactly once, and return once it is durable. Concurrent appends share requests."""
+        """Store an event exactly once, and return once it is durable. Concurrent ones without ids share requests."""
         event = convert_event(payload, kind, run_id, operation_id, timestamp, occurred_at)
         result: Awaitable[Acknowledgement] = self._dispatcher.start_operation(
             self._story.start_append, event, convert_duration("timeout", timeout)
