@@ -14,7 +14,7 @@ The 503 had another cause, and also hit 153 of 900 fast readers: all reads of a 
 
 With reservations that always ended after 1 s, 2,000 simultaneous readers still took 2.1 GiB, because the mergers needed longer for the first pages. They now last while the chronicle gets large chunks.
 
-**Measured** on four cores of a loaded machine. The tester's 900 and 2,000 readers: 1.4 and 1.6 GiB, without an error. 2,000 that start at once: 1.1 GiB, and another chronicle's replay took at most 1.7 s.
+**Measured** on four cores of a loaded machine. The tester's 900 readers: 1.4 GiB, without an error. Of 2,000, 1,346 got 429, at 1.5 GiB. 2,000 that start at once: 1.1 GiB, and another chronicle's replay took at most 1.7 s.
 900 fast replays of 4 MiB all finish, in 11 s. Before, 747 did, in 12 s.
 
 **Cost.** Slow readers of large events delay other reads of their own chronicle on that coordinator, and a new one gets 429 if the queue stands still for its `timeout`.
