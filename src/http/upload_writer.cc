@@ -17,13 +17,13 @@ bool UploadWriter::will_resend(ErrorCode code) const { return !is_input_finished
 
 void UploadWriter::append_event(const NewEvent& event, AppendCallback callback) {
   resend_events();
-  writer_->append_event(event, [this, callback = std::move(callback)](AppendResult result) {
+  writer_->append_event(event, scope_.bind([this, callback = std::move(callback)](AppendResult result) {
     if (result || !will_resend(result.error().code)) return callback(std::move(result));
     AppendError error = result.error();
     error.code = ErrorCode::kOutcomeUnknown;
     error.message += "; it is sent again before the next event of the body";
     callback(std::move(error));
-  });
+  }));
 }
 
 void UploadWriter::retain_event(const EventView& event, const AppendError& error, Timestamp retry_horizon) {

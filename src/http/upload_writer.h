@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "http/writer_pool.h"
+#include "runtime/callback_scope.h"
 
 namespace storylog::http {
 
@@ -44,6 +45,7 @@ class UploadWriter {
   size_t resent_bytes_ = 0;  // Of the resent events without a result.
   bool is_input_finished_ = false;
   std::shared_ptr<StoryWriter> writer_;
+  CallbackScope scope_;  // The writer can return to its pool before it has reported an invalid event.
 };
 
 }  // namespace storylog::http
