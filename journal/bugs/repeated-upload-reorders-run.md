@@ -11,7 +11,8 @@ Failing all later lines was rejected, because a live stream would then end at it
 OTLP stopped submitting after a timeout, but the records that it had submitted later kept their later deadlines. It now shares the deadline too.
 
 **A regression followed,** which a tester of this fix found. With syncs of 100 ms and a window of 200 ms, up to 796 of a live upload's 2,000 supplied timestamps were refused, because the shared deadline holds new events until the earlier ones have results.
-Those events now keep their own deadlines, since a retry cannot reorder them. The libraries' ordered writers hold events in the same way, as in 0.5.0. That was not tried.
+Those events now keep their own deadlines, since a retry cannot reorder them. The libraries' ordered writers [had the same bug](ordered-writer-holds-timestamps.md).
+The tester also read that a callback could outlive its `UploadWriter` if the only pending event was invalid. It now has a scope, but no test.
 
 **Cost.** Those results are `OUTCOME_UNKNOWN` instead of `UNAVAILABLE` or `OVERLOADED`. An event has at least 7/8 of `timeout`, and a long upload drains its pipeline once in each eighth. Beyond 16 MiB of such events the upload ends with an error,
 which a live stream of 50 kB/s reaches after an outage of five minutes. It continued before, with a gap.

@@ -24,6 +24,7 @@ void AppendBatch::add_event(EventView event, PendingAppend&& append) {
     append.has_own_id = true;
   }
   has_supplied_timestamp |= event.timestamp != kUnstamped;
+  needs_stamp |= event.timestamp == kUnstamped;
   append.record_bytes = static_cast<uint32_t>(event.get_record_size());
   append_event_record(open_records, event);
   appends.push_back(std::move(append));
@@ -31,6 +32,7 @@ void AppendBatch::add_event(EventView event, PendingAppend&& append) {
 
 void AppendBatch::add_events(AppendBatch&& other) {
   has_supplied_timestamp |= other.has_supplied_timestamp;
+  needs_stamp |= other.needs_stamp;
   open_records.append(other.get_records());
   appends.insert(appends.end(), std::move_iterator(other.appends.begin()), std::move_iterator(other.appends.end()));
 }
@@ -64,6 +66,7 @@ AppendBatch AppendBatch::take_tail(size_t max_bytes, size_t max_count) {
   }
   AppendBatch tail = create_sibling();
   tail.has_supplied_timestamp = has_supplied_timestamp;
+  tail.needs_stamp = needs_stamp;
   tail.open_records = get_records().substr(head_bytes);
   const auto tail_start = appends.begin() + static_cast<ptrdiff_t>(head_count);
   tail.appends.assign(std::move_iterator(tail_start), std::move_iterator(appends.end()));

@@ -80,6 +80,7 @@ struct AppendBatch {
   BatchState state = BatchState::kUnrouted;
   bool is_compressing = false;  // A worker thread compresses `sent_records`.
   bool has_supplied_timestamp = false;
+  bool needs_stamp = false;  // It may have an event without one.
   ShardId shard;
   DeliveryState delivery;
   std::vector<PendingAppend> appends;

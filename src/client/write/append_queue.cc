@@ -65,16 +65,20 @@ bool AppendQueue::holds_events(MonotonicTime now) const {
   if (batches_.empty()) return false;
   // An event gets at least 7/8 of the timeout.
   return batches_.back().state == BatchState::kHeld ||
-         deadline_ - now < *options_.shared_timeout - *options_.shared_timeout / 8;
+         (deadline_ - now < *options_.shared_timeout - *options_.shared_timeout / 8 && is_deadline_fixed());
+}
+
+// No retry can change the order of supplied timestamps, and a hold would use up their acceptance windows.
+bool AppendQueue::is_deadline_fixed() const {
+  return options_.shared_timeout && std::ranges::any_of(batches_, &AppendBatch::needs_stamp);
 }
 
 void AppendQueue::select_deadline(MonotonicTime now, Duration timeout) {
-  if (options_.shared_timeout) {
-    if (batches_.empty()) deadline_ = now + *options_.shared_timeout;
-  } else if (now + timeout < deadline_ || now + timeout > deadline_reuse_limit_) {
-    deadline_ = now + timeout;
-    deadline_reuse_limit_ = deadline_ + get_deadline_resolution(timeout);
-  }
+  const MonotonicTime deadline = now + options_.shared_timeout.value_or(timeout);
+  const bool can_reuse = deadline >= deadline_ && deadline <= deadline_reuse_limit_;
+  if (!(options_.shared_timeout && batches_.empty()) && (can_reuse || is_deadline_fixed())) return;
+  deadline_ = deadline;
+  deadline_reuse_limit_ = deadline_ + get_deadline_resolution(deadline - now);
 }
 
 AppendBatch& AppendQueue::prepare_last_batch(size_t size_bytes, MonotonicTime now, Duration timeout,
@@ -119,6 +123,7 @@ void AppendQueue::add_batch(AppendBatch&& batch, MonotonicTime now, Duration tim
   AppendBatch& last = prepare_last_batch(batch.open_records.size(), now, timeout, tick_time);
   if (last.appends.empty()) {
     last.has_supplied_timestamp = batch.has_supplied_timestamp;
+    last.needs_stamp = batch.needs_stamp;
     last.appends = std::move(batch.appends);
     last.open_records = std::move(batch.open_records);
   } else {

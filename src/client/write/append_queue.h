@@ -57,7 +57,8 @@ struct FinishedAppend {
 // - Routed batches precede unrouted ones, and those precede held ones.
 // - In an ordered queue, each run's keeper-stamped events are in call order. An event is in flight only if all earlier
 //   ones of its run are in flight to the same shard, which stamps a writer's requests in order.
-// - With a shared timeout, all events that are not held have one deadline. Otherwise an event could be stored after
+// - With a shared timeout, all events that are not held have one deadline from the first keeper-stamped one on.
+// Otherwise an event could be stored after
 //   an earlier one has timed out, and no retry could restore their order.
 class AppendQueue {
  public:
@@ -149,6 +150,7 @@ class AppendQueue {
  private:
   // Returns the last batch if `size_bytes` more may join it, and otherwise adds an empty one.
   AppendBatch& prepare_last_batch(size_t size_bytes, MonotonicTime now, Duration timeout, TickTime tick_time);
+  bool is_deadline_fixed() const;
   void select_deadline(MonotonicTime now, Duration timeout);
   Iterator insert_batch(Iterator position, AppendBatch&& batch);
   Iterator erase_batch(Iterator batch);

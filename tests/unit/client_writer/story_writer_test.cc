@@ -344,6 +344,20 @@ TEST_F(SharedDeadlineTest, HeldEventsGetAWholeTimeoutAfterTheEarlierResults) {
   expect_stored_once_in_run_order();
 }
 
+TEST_F(SharedDeadlineTest, SuppliedTimestampsAreHeldOnlyBehindAStampedEvent) {
+  commit_delay = 1500ms;
+  for (int index = 0; index < 4; ++index) {
+    append_event({.timestamp = get_cluster_time()});
+    simulator.run_for(1100ms);
+    EXPECT_FALSE(writer->holds_events());
+  }
+  append_event({"stamped"});
+  simulator.run_for(1100ms);
+  EXPECT_TRUE(writer->holds_events());
+  wait_for_results();
+  EXPECT_TRUE(failed_payloads.empty());
+}
+
 TEST_F(StoryWriterTest, SendsInterleavedRunsOfSeveralShardsInFewRequests) {
   routes_by_writer = true;
   reshard_story(4);
