@@ -13,21 +13,18 @@ The [known issues](../../docs/known-issues.md) also list what remains of partly 
 - [first-appends-time-out](first-appends-time-out.md): Appends time out when 80,000 writers create their stories at once
 - [resumed-follow-unnecessary-expiry](resumed-follow-unnecessary-expiry.md): A resumed follow is `EXPIRED` although it has missed no event
 - [outdated-mirrors-list-all-keys](outdated-mirrors-list-all-keys.md): Each coordinator with an outdated mirror lists all of etcd
-- [very-slow-links-repeat-builds](very-slow-links-repeat-builds.md): Mergers repeat builds on very slow links
 - [full-disk-delays-erasure](full-disk-delays-erasure.md): Open events delay the erasure of a deleted story on a nearly full disk
 - [future-timestamp-delays-appends](future-timestamp-delays-appends.md): Reading another writer's future timestamp delays the client's appends
 - [idle-entries-use-up-reserve](idle-entries-use-up-reserve.md): Full keepers used up their reserve, and did not recover when the mergers returned
-- [reads-exhaust-mergers](reads-exhaust-mergers.md): Summaries, `latest` and many runs exhaust a merger's memory or CPU
-- [resharding-exhausts-indexes](resharding-exhausts-indexes.md): Resharding stories with a long window fills every keeper's index
 - [restore-refills-complete-range](restore-refills-complete-range.md): A restore with clocks behind refills ranges that were read as complete
-- [shared-writers-block-other-clients](shared-writers-block-other-clients.md): One HTTP client's requests make other clients' fail
-- [zone-faults-fail-calls](zone-faults-fail-calls.md): Some faults of one zone make other zones' calls fail
 - [claims-end-with-their-evidence](claims-end-with-their-evidence.md): Claims whose deciding events are gone
 - [outdated-spool-header](outdated-spool-header.md): A cached attempt limit was lost too easily, and trusted too easily
 - [paused-id-owner-slows-hot-story](paused-id-owner-slows-hot-story.md): A paused id owner slows the hot story for the whole pause
 - [security-limits](security-limits.md): The documented security limits
 - [undecidable-storage-faults](undecidable-storage-faults.md): Limits of storage and restores that stay open
 - [starting-node-adopts-jumped-clock](starting-node-adopts-jumped-clock.md): A starting node adopts one machine's jumped clock
+- [etcd-snapshot-goes-unnoticed](etcd-snapshot-goes-unnoticed.md): A restored snapshot of etcd went unnoticed
+- [cold-start-by-a-minority](cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
 
 ## Expiry and id reuse
 
@@ -95,9 +92,11 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [lost-claim-payload](lost-claim-payload.md): A claim whose take was lost had no payload, but was complete
 - [lost-story-claim-listed-free](lost-story-claim-listed-free.md): The claim of a lost story was listed as free and complete
 - [lost-take-with-surviving-steps](lost-take-with-surviving-steps.md): A claim whose take was lost was won again although later steps survived
+- [lost-takes-use-rate-quota](lost-takes-use-rate-quota.md): Takes that lost used up a rate quota
 - [mcp-conditional-claim-timeout](mcp-conditional-claim-timeout.md): MCP's `claim` cannot win with `unchanged_since` if the window exceeds 10 s
 - [pending-claim-fails-listing](pending-claim-fails-listing.md): One pending conditional claim failed the listing of all claims
 - [pending-claim-fails-takes](pending-claim-fails-takes.md): Takes failed at once while a conditional claim was pending
+- [pending-takes-saturate-leader](pending-takes-saturate-leader.md): Pending takes saturated their leader
 - [pool-revocations-abort-keepers](pool-revocations-abort-keepers.md): A take with a lower pool limit aborts the leader and its successor
 - [preempted-job-is-finished](preempted-job-is-finished.md): A preempted job that exits with 0 is finished for good
 - [recovery-forgets-lost-claims](recovery-forgets-lost-claims.md): A claim had two winners after a recovery without the merged files
@@ -110,12 +109,12 @@ Clients searched a chain of events, and acted on cached results. [claims-at-one-
 - [released-claims-fill-table](released-claims-fill-table.md): Released claims make a story refuse new ones for good
 - [renewal-needs-merger-after-accept-loss](renewal-needs-merger-after-accept-loss.md): After `accept-loss`, owners could not renew while the mergers were down
 - [renewals-wait-behind-appends](renewals-wait-behind-appends.md): A client's own appends delay its renewals until the lease is lost
+- [replaced-writer-waits-for-revoked-bound](replaced-writer-waits-for-revoked-bound.md): After an accepted loss, a replaced owner's fenced appends timed out
 - [restarted-agent-loses-lease](restarted-agent-loses-lease.md): A restarted agent that claims again loses its lease
 - [retention-ends-paused-lease](retention-ends-paused-lease.md): The retention ends a claim whose lease is paused
 - [run-abandons-claim-at-quota](run-abandons-claim-at-quota.md): `storylog run` abandons a successful command's claim while a quota is exceeded
 - [run-cannot-end-stopped-command](run-cannot-end-stopped-command.md): A signal to `storylog run` does not end a stopped command
 - [run-exhausts-descriptors-in-flight](run-exhausts-descriptors-in-flight.md): `run` keeps the user's other programs from passing descriptors
-- [run-filters-stall-mergers](run-filters-stall-mergers.md): Replays with many `run_ids` made other chronicles' reads fail
 - [run-loses-control-of-job](run-loses-control-of-job.md): `storylog run` cannot stop a job that leaves its process group, or kills it without a delay
 - [run-owner-and-credentials](run-owner-and-credentials.md): Two `storylog run` processes share an owner, and a command gets no credentials
 - [shorter-retention-ends-lease](shorter-retention-ends-lease.md): A shorter retention ends a running lease and its fence
@@ -255,6 +254,7 @@ A backup was the union of whatever had been copied, and a restore left caches be
 - [rehearsal-on-backup](rehearsal-on-backup.md): A rehearsal on the backup itself spoiled all later backups
 - [repeated-backup-deletion](repeated-backup-deletion.md): A repeated `backup delete latest` deleted a second backup
 - [repeated-recovery-keeps-tokens](repeated-recovery-keeps-tokens.md): A repeated `recover` ignored a change of `--keep-tokens`
+- [replace-skips-checks-without-marker](replace-skips-checks-without-marker.md): `restore --replace` skipped its checks if a bucket lacked its marker
 - [restore-beside-original](restore-beside-original.md): A restored cluster acted on its original's nodes
 - [restore-deletes-foreign-objects](restore-deletes-foreign-objects.md): A restore deleted other tools' objects
 - [restore-deletes-repaired-object](restore-deletes-repaired-object.md): `restore --replace` deleted the only copy of an object that the backup lacked
@@ -411,8 +411,10 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [archive-stall-blocks-last](archive-stall-blocks-last.md): Reads of a stalled archive blocked `last` in a story with archived events
 - [archive-stall-blocks-merged-reads](archive-stall-blocks-merged-reads.md): Reads of a stalled archive blocked reads of merged ranges
 - [builds-repeat-with-full-etcd](builds-repeat-with-full-etcd.md): Mergers repeated builds while etcd refused writes
+- [busy-story-falls-behind-in-the-archive](busy-story-falls-behind-in-the-archive.md): A busy story fell ever further behind a saturated archive
 - [cancelled-drain-finishes-the-next](cancelled-drain-finishes-the-next.md): The report of a cancelled drain finished the next one
 - [creation-needs-merger](creation-needs-merger.md): Creating or deleting a story could need a merger
+- [cut-off-poller-stops-merging](cut-off-poller-stops-merging.md): Merging stopped while one merger was cut off from the others
 - [damaged-upload-stays](damaged-upload-stays.md): A damaged, unpublished shared object without a summary was never deleted
 - [drain-after-reboot](drain-after-reboot.md): A drain counted a rebooted machine as two machines
 - [drained-merger-cannot-be-removed](drained-merger-cannot-be-removed.md): A drained, stopped merger could not be removed after a coordinator's restart
@@ -431,10 +433,13 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [merger-stop-waits-for-archive](merger-stop-waits-for-archive.md): A merger did not stop while S3 hung
 - [nearly-full-archive-stalls-deletions](nearly-full-archive-stalls-deletions.md): An archive without room for a snapshot deleted nothing
 - [oversized-publication](oversized-publication.md): A publication could exceed the limit of a transaction
+- [reads-exhaust-mergers](reads-exhaust-mergers.md): Summaries, `latest` and many runs exhausted a merger's memory
 - [rejected-pack-delays-its-range](rejected-pack-delays-its-range.md): A pack that could no longer be published delayed its range by a grace period
 - [removal-lowers-failure-domain](removal-lowers-failure-domain.md): Removing a lost zone let one zone acknowledge events
 - [resharding-hides-stalled-build](resharding-hides-stalled-build.md): Resharding hid a build that never answered
 - [retry-needs-evicted-catalog-record](retry-needs-evicted-catalog-record.md): Without etcd, a retry failed if the mergers had evicted the story's record
+- [run-filters-stall-mergers](run-filters-stall-mergers.md): Replays with many `run_ids` made other chronicles' reads fail
+- [s3-retries-one-address](s3-retries-one-address.md): All attempts of an S3 request went to the address that answered 503 (T7)
 - [s3-xml-depth](s3-xml-depth.md): Deeply nested XML from an S3 endpoint overflowed the stack
 - [segment-index-sizes](segment-index-sizes.md): A segment index dictated the size of allocations
 - [single-machine-tolerates-machine](single-machine-tolerates-machine.md): A single machine was said to tolerate the loss of a machine
@@ -446,12 +451,12 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [unreported-single-copy](unreported-single-copy.md): `status` was healthy while a published file had one copy
 - [uploads-repeat-with-full-etcd](uploads-repeat-with-full-etcd.md): Mergers repeated uploads while etcd refused writes
 - [uploads-repeat-without-etcd](uploads-repeat-without-etcd.md): Mergers repeated uploads while etcd was down
+- [very-slow-links-repeat-builds](very-slow-links-repeat-builds.md): Mergers repeated builds on very slow links
 - [zone-reported-before-files-move](zone-reported-before-files-move.md): `status` reported `zone` before the merged files had moved
 
 ## Replication, clocks and etcd
 
 - [accept-jump-on-last-machine](accept-jump-on-last-machine.md): The documents advised `clock accept-jump` for a single remaining machine
-- [cold-start-by-a-minority](cold-start-by-a-minority.md): A minority with wrong clocks set the cluster time after 45 s
 - [cold-start-follows-keepers-clocks](cold-start-follows-keepers-clocks.md): A cold start followed the keepers' wall clocks
 - [cut-off-balancer-erases-standbys](cut-off-balancer-erases-standbys.md): A balancer that reaches etcd but no keeper keeps its role, and erases every standby
 - [deadlines-after-clock-step](deadlines-after-clock-step.md): After a step of the cluster time, a connected client's claim calls and appends fail
@@ -467,23 +472,26 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [read-error-counted-as-loss](read-error-counted-as-loss.md): A read error that had ended counted as lost entries
 - [reads-without-etcd](reads-without-etcd.md): Without etcd and one merger, archived stories were unreadable
 - [repeated-registrations](repeated-registrations.md): Repeated ids stalled the keepers of a split story
+- [resharding-exhausts-indexes](resharding-exhausts-indexes.md): Resharding stories with a long window filled every keeper's index
 - [restart-loop-fills-partition-record](restart-loop-fills-partition-record.md): A keeper that restarted in a loop stopped its partitions for good
 - [retried-slow-leader-freeze](retried-slow-leader-freeze.md): The retry of a slow leader froze its stories for 400 ms
 - [salvage-ignores-removed-follower](salvage-ignores-removed-follower.md): A reopening discarded the intact log of a removed follower
+- [shard-records-outgrow-an-entry](shard-records-outgrow-an-entry.md): Shard records could outgrow a log entry, which aborts each leader in turn
 - [slow-disk-stops-two-keepers](slow-disk-stops-two-keepers.md): With one keeper down, slow fsyncs on another stopped all appends
 - [stale-read-reports-absence](stale-read-reports-absence.md): A stale read of etcd gave `NOT_FOUND` or `DATA_LOSS` for intact stories
 - [standby-and-assignee-alternate](standby-and-assignee-alternate.md): A starved follower and a standby kept replacing each other
 - [unreadable-wal-after-fsync](unreadable-wal-after-fsync.md): A WAL file gives EIO after a failed fsync
+- [untrimmed-entries-take-memory](untrimmed-entries-take-memory.md): Untrimmed entries took memory outside a keeper's budget
 - [watch-skips-changes](watch-skips-changes.md): etcd skipped watch events, and `recover` then revived a removed retention
 - [candidate-waits-for-pauses](candidate-waits-for-pauses.md): A candidate's catch-up waited for other partitions' pauses
 - [slow-etcd-stalls-failover](slow-etcd-stalls-failover.md): A slow etcd stalls a failover
+- [zone-faults-fail-calls](zone-faults-fail-calls.md): Some faults of one zone make other zones' calls fail
 
 ## Interfaces, administration and tests
 
 - [acceptance-test-races-with-upload](acceptance-test-races-with-upload.md): A test of `accept-loss` failed if a merge came first
 - [append-file-input-end](append-file-input-end.md): `append --file` dropped a last byte, and the lines after an array
 - [batch-refusals](batch-refusals.md): One event's refusal failed its whole batch
-- [busy-story-falls-behind-in-the-archive](busy-story-falls-behind-in-the-archive.md): A busy story fell ever further behind a saturated archive
 - [campaign-stalls-reads-beyond-idle-timeout](campaign-stalls-reads-beyond-idle-timeout.md): The fault campaign stalled HTTP reads for longer than the server allows
 - [check-accepts-other-host](check-accepts-other-host.md): `server --check` accepted a certificate for another host
 - [checker-misses-expiry-on-lagging-keeper](checker-misses-expiry-on-lagging-keeper.md): The simulation's checker reported the reuse of an expired id as a duplicate
@@ -492,12 +500,10 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [concurrent-appends-overloaded](concurrent-appends-overloaded.md): Concurrent appends above 256 MiB failed at once
 - [concurrent-node-removals](concurrent-node-removals.md): Concurrent `node remove` commands removed the last nodes of a role
 - [corrupt-gzip-stream](corrupt-gzip-stream.md): A small, corrupt gzip body stored altered events
-- [cut-off-poller-stops-merging](cut-off-poller-stops-merging.md): Merging stopped while one merger was cut off from the others
 - [dataclass-dict-payload](dataclass-dict-payload.md): A dataclass that subclasses `dict` got other bytes than in 0.4.0
 - [drains-ignore-zones](drains-ignore-zones.md): Drains ignored zones, and `status` counted drained nodes as a further zone
 - [empty-endpoint](empty-endpoint.md): An empty `STORYLOG_ENDPOINT` selected the default address
 - [empty-range-without-rights](empty-range-without-rights.md): A token without the read right got the verdict of an empty range
-- [etcd-snapshot-goes-unnoticed](etcd-snapshot-goes-unnoticed.md): A restored snapshot of etcd went unnoticed
 - [event-stream-has-no-start-id](event-stream-has-no-start-id.md): An HTTP follow from `now` skipped events when it reconnected
 - [expired-bytes-count-towards-quota](expired-bytes-count-towards-quota.md): Expired events count towards `stored_bytes` for ten minutes
 - [extreme-intervals-and-starts](extreme-intervals-and-starts.md): A long `tiers.collect_interval` overflowed, and the highest start hung a replay
@@ -515,7 +521,6 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [late-now-uses-up-wait](late-now-uses-up-wait.md): A replay to `now` was incomplete if `now` took long to resolve
 - [later-lines-overtake-timeout](later-lines-overtake-timeout.md): After a timeout, `append --file` stored a run's later lines first
 - [long-corrupt-gzip-member](long-corrupt-gzip-member.md): A corrupt gzip member above 6 MiB stored altered events
-- [lost-takes-use-rate-quota](lost-takes-use-rate-quota.md): Takes that lost used up a rate quota
 - [manual-contradictions](manual-contradictions.md): Pages of the manual contradicted each other
 - [many-tokens-stall-http](many-tokens-stall-http.md): With over 256 active tokens, a coordinator's HTTPS stalled, and leases were lost
 - [masked-matrix-payload](masked-matrix-payload.md): A masked `numpy.matrix` raised an unclear error
@@ -526,10 +531,10 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [mcp-unparsed-request](mcp-unparsed-request.md): The MCP server never answered a call with half of a surrogate pair
 - [node-removal-stops](node-removal-stops.md): A `node remove` that timed out did not continue
 - [ordered-sets-sorted](ordered-sets-sorted.md): `dict.keys()` in a payload was sorted, and `values()` was not
+- [ordered-writer-holds-timestamps](ordered-writer-holds-timestamps.md): An ordered writer held supplied timestamps until their window had passed
 - [otlp-drops-records](otlp-drops-records.md): OTLP dropped records with status 200
 - [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
-- [pending-takes-saturate-leader](pending-takes-saturate-leader.md): Pending takes saturated their leader
 - [piped-lines-out-of-order](piped-lines-out-of-order.md): A pipe stored later lines while earlier ones were missing
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
 - [rate-quotas-starve-calls](rate-quotas-starve-calls.md): Under a rate quota, some calls never succeed
@@ -539,16 +544,13 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [removal-waits-for-backlog](removal-waits-for-backlog.md): A follower's removal stopped appends until the other follower had its whole backlog
 - [repeated-upload-reorders-run](repeated-upload-reorders-run.md): A repeated HTTP upload stored a run's later lines first
 - [replace-fails-on-unreadable-metadata](replace-fails-on-unreadable-metadata.md): One unreadable metadata object fails `backup restore --replace`
-- [replace-skips-checks-without-marker](replace-skips-checks-without-marker.md): `restore --replace` skipped its checks if a bucket lacked its marker
-- [replaced-writer-waits-for-revoked-bound](replaced-writer-waits-for-revoked-bound.md): After an accepted loss, a replaced owner's fenced appends timed out
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout
 - [resend-handler-loses-events](resend-handler-loses-events.md): The manual's `resend` handler lost the events of a second error
 - [resend-unknown-outcome](resend-unknown-outcome.md): `resend` forgot that an event might be stored
 - [restart-counts-expired-bytes](restart-counts-expired-bytes.md): After a coordinator's restart, expired bytes count towards the quota again
 - [revocation-evicts-other-tokens](revocation-evicts-other-tokens.md): Any revocation made nodes forget the other idle tokens
 - [revocation-test-assumes-a-gap](revocation-test-assumes-a-gap.md): The test of a lost revocation assumed a gap that it had not made
-- [s3-retries-one-address](s3-retries-one-address.md): All attempts of an S3 request went to the address that answered 503 (T7)
-- [shard-records-outgrow-an-entry](shard-records-outgrow-an-entry.md): Shard records could outgrow a log entry, which aborts each leader in turn
+- [shared-writers-block-other-clients](shared-writers-block-other-clients.md): One HTTP client's requests make other clients' fail
 - [simulated-fault-outlasts-its-wait](simulated-fault-outlasts-its-wait.md): A simulated fault lasted longer than the wait for its end
 - [simulated-operator-omits-accept-jump](simulated-operator-omits-accept-jump.md): The simulated operator never ran `clock accept-jump`
 - [simulated-operator-removes-unregistered-node](simulated-operator-removes-unregistered-node.md): The simulated operator waited for the removal of a node that never registered
@@ -561,7 +563,6 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [stuck-handoff-status](stuck-handoff-status.md): `status` missed a shard with a stuck handoff
 - [unreadable-directory-hides-packs](unreadable-directory-hides-packs.md): A failed listing of a directory hid its packs, and a recovery gave them up
 - [unreliable-python-tests](unreliable-python-tests.md): Some Python tests failed now and then
-- [untrimmed-entries-take-memory](untrimmed-entries-take-memory.md): Untrimmed entries took memory outside a keeper's budget
 - [upload-memory](upload-memory.md): HTTP read a body before it verified the token
 - [wait-notice-fails-test](wait-notice-fails-test.md): A test failed for the notice of a slow flush
 - [web-page-misstates-data](web-page-misstates-data.md): The page showed stale, expired or deleted data as complete, and ranked unlike a summary
