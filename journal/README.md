@@ -177,6 +177,7 @@ An entry describes the code of its time. The [manual](../docs/README.md) describ
 - [newcomer-test](newcomer-test.md): What stopped a first reader of the manual, and what was untrue in it
 - [ci-phases](ci-phases.md): Concurrent phases and shared caches in CI
 - [simulation](simulation.md): The design of the simulation, and the bugs that it found
+- [simulation-with-small-limits](simulation-with-small-limits.md): Seeds whose keepers have small budgets
 - [fault-testing](fault-testing.md): Recording and checking real clusters
 - [fuzzing-and-sanitizers](fuzzing-and-sanitizers.md): Fuzzing behind checksums
 - [promise-checks](promise-checks.md): An independent check of the promises
