@@ -125,3 +125,67 @@ A tester who wrote none of these changes read each altered or deleted line of `t
 **The simulation's [wait for its faults](bugs/simulated-fault-outlasts-its-wait.md) is as strict: agreed.** It waits only for the injector's own timers, and no limit of a recovery has changed.
 
 `OnlyADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart` became an expected failure when its [fix was undone](bugs/lease-runs-while-renewal-waits.md). Its live owner must still keep the lease. That change has had no second reader.
+
+## From 30a05c75 to 6833e08f
+
+A second reader who wrote none of these changes read each altered or deleted line of `tests` and `.ci`, the new arguments, and the manual's changes since 0.5.0. Nothing was built or run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FastWriterKeepsUpWhileItsRequestsAreDelayed` | The former expected failure must pass, after 10 s instead of 3 s | **Weaker.** It shows that the writer catches up, but not within the old time. [Its journal](bugs/fast-writer-on-a-slower-path.md) omits the change |
+| `KnownIssueRestoreOmitsAGivenUpPackThatTheMirrorStillNames` | Replaced by `GivenUpPackTest` | Stricter for packs that record the loss. **Less coverage:** the old test's pack did not, as those of 0.5.0 do not, and that open case has no test now |
+| `OutdatedSnapshotTest` | Three cases must pass | Stricter. But its first case is new and easier, **not the former expected failure,** as [its journal](bugs/etcd-snapshot-goes-unnoticed.md) says. That one is the fourth, and still fails |
+| Every 16th seed of the simulation | Small limits, and a lighter workload | New coverage, but **they replace ordinary seeds,** among them 16 and 32 of the fixed 40. They have no hot story, and at most 8 stories and 20 s of faults |
+| `LeaseChecker` | Only an unanswered renewal explains a late restart | Stricter. **Weaker in seeds with few nonces,** where such a renewal may store 100 events instead of one for each leader |
+| The fault campaign | `http.idle_timeout` is 10 minutes | The test was wrong, and its stated limits are the same. **Milder in effect:** it failed if the load stood still for 60 s beside stalled readers, and now allows 240 s. The stalls of 100 and 174 s are not explained, and no round has the default |
+| Two restarts without a machine | After 95 hours instead of 30 days | **Weaker, as the fix's cost.** The unattended start that 0.5.0 required after a month is gone. New tests require the wait, and the start after `clock accept-jump` |
+| The other clock tests | Expected failures must pass | Stricter, with the same limits |
+| Default reads of a story that was created after a restore | One test requires `DATA_LOSS`, and four give a start or `skip_lost` | Stricter about the wrong answer, with the same events. **Lost as the fix's cost:** the plain replay of a really new story before the acceptance. The wait for an expiry now also ends if the events read as lost |
+| `test_replay_reports_a_deletion_or_creation_after_the_backup` | It accepts the loss first | It is narrowed to the open case. The other one has a passing test |
+| `BackupSelectionTest` | `latest` is refused in more cases | Stricter about the wrong choice. **Lost as the fix's cost:** `latest` of a restored cluster beside its older backups |
+| The replay of 1,024 runs | Its baseline is a filtered scan instead of an unfiltered one | **A higher limit,** which the bug still exceeds twelvefold. It must pass now, and checks the counts |
+| `KnownIssueABuildHoldsAllEventsOfOneTimestamp` | Replaced by a measurement of real mergers | A better measure, but **it skips itself** if the machine misses the acceptance window |
+| `segment_fuzzer` | An empty run table is valid | **Slightly weaker.** It is accepted at any size, although it should mean "too large". A wrong one costs only a scan |
+| `ClaimPartsTest` | A page of 100 is answered at a full budget, instead of refused | As strict about memory, which it now bounds by the base allowance. The whole list must still be refused |
+| `KnownIssueADeadOwnersLeaseExpiresWhileCommitsAreSecondsApart` | An expected failure, since its fix was undone | The live owner's checks still fail the test. It cannot tell two takeovers from none. Leases of 0.5.0 paused there too |
+| Three mutations | They follow the new code | The same bugs. By reading, `CheckpointDoesNotExtendAClaim` still detects its one |
+| `.ci/phases.mk` | The C++ tests wait for MinIO | Stricter, since their cases for S3 could be skipped |
+| The other former expected failures, `EtcdLoad`, `SpoolFaultTest`, the restores with `resume_after`, the overload fixtures, the samples of structs | They must pass, or have new signatures or cases | As strict or stricter. No field was removed or renumbered |
+
+**The script of the [cut-off zone](bugs/zone-faults-fail-calls.md) cannot set up its second attempt: agreed.** Nothing removes its packet filter, so the next cluster starts with a zone cut off, and never tolerates a zone's loss.
+Only a passing attempt leads there, so the script can show the bug but never report success. Three runs of its first attempt are as strict.
+
+| Argument | Verdict |
+|---|---|
+| [A spool's original after its copy](bugs/outdated-spool-header.md#what-remains-and-why) | Undecidable, but **a safe default exists:** require `--force` for every spool that is older than the retention, as for a copy. It costs the unattended flush after a long outage, so it is a trade-off |
+| [A stalled restore's last requests](bugs/stalled-restore-replaces-live-archive.md) | **Not shown.** Only this project's store has no conditional request; S3 has `If-Match` and `If-None-Match`. They would narrow the case. It can lose data, and has neither an attempt nor a test |
+| [A story that is created after the acceptance](bugs/restored-story-short-replay.md#the-default-replay) | Undecidable, but **there are other alternatives:** keep the error for a period, or for stories that an append creates. Each fails some new stories, so it is a trade-off |
+| [A lone machine's fast clock](bugs/starting-node-adopts-jumped-clock.md), [a majority up to four days ahead](bugs/cold-start-by-a-minority.md#a-majority-with-wrong-clocks) | Undecidable, but **waiting is safe** in both. It costs unattended starts, which only the second file says |
+| [A snapshot of etcd](bugs/etcd-snapshot-goes-unnoticed.md), [a given-up pack](bugs/backup-revives-given-up-pack.md), [a renewal at a saturated HTTP port](bugs/many-tokens-stall-http.md), [a replaced follower's log](bugs/salvage-ignores-removed-follower.md) | They claim no impossibility. **Each has a fix left to try,** and only the first has a test |
+| [A lead that the backup does not show](bugs/restore-refills-complete-range.md), [the earlier clock](bugs/cold-start-follows-keepers-clocks.md), [a lost claim's writer](bugs/replaced-writer-waits-for-revoked-bound.md), [a new process group](bugs/run-loses-control-of-job.md#if-both-are-killed), the spool's cached limit, [a writer with both kinds of timestamp](bugs/ordered-writer-holds-timestamps.md) | Agreed. The last three are trade-offs, and say so |
+
+### Sentences that are weaker than in 0.5.0
+
+`guarantees.md` and `reading.md` are unchanged. These sentences describe a defect that stays:
+
+| Page | 0.5.0 | Now |
+|---|---|---|
+| `zones.md` | With `zone`, the cluster continues if a zone fails | Without an archive, merging may stop. It is a known issue too |
+| `outages.md` | Only an event that may have been stored is refused after the retention | So may all unacknowledged ones of two kinds of writer. It is a known issue too |
+| `claims.md` | If `run` is killed, its group is too | A new group survives if the watchdog is killed as well. It is a known issue too, and more is ended than before |
+| `operations.md` | A start follows wrong clocks if all are ahead | If those of all machines that answer are. It is a known issue too |
+| `outages.md` | `--watch` sends leftovers within a second | It starts to |
+| `claims.md` | A listing returns `ids` in their order | MCP sorts them |
+| `archive-storage.md` | Archiving lags by up to 7 minutes | More after a merger's restart, or with over 1,500 stories |
+| `log-tools.md` | A resent request stores nothing twice, however late | Only within the retention |
+
+These are costs of fixes, but narrow a promise too:
+
+| Page | Now |
+|---|---|
+| `claims.md` | A listing by id reports **generation 0 for an evicted claim,** and its dead owner's spooled events are refused although nobody has won it. The page calls that a limit, and the known issues lack it |
+| `log-tools.md` | A resent OTLP request without uids or fractions of a second **is stored twice.** The known issues lack it |
+| `administration.md` | After a coordinator's start, a story's merged bytes refuse no append until a merger answers. A reshard can wait for a whole window, while `hot-stories.md` still has a split take a second |
+| `http.md` | A gzip member has at most 256 MiB, an upload ends once 16 MiB have timed out, and a read can get 429 beside slow readers |
+| `python.md`, `configuration.md`, `archive-storage.md` | asyncio exceeds `max_buffered_bytes` by its waiting calls and 16 MiB. A merger takes 3 GiB instead of 2. Archiving lags by 9 minutes after a repeated request |
+| `operations.md`, `runbook.md`, `backups.md`, `outages.md` | A start after four days needs every machine, `accept-loss` every merger and coordinator, a restored cluster's restore a name, and an old copy of a spool `--force` |
