@@ -18,6 +18,6 @@
 - **Found by** a review of this fix, of which it was a regression.
 - **Symptom.** The job spooled its events, and `spool flush` through another coordinator needed `--force` until the first one returned.
 - **Cause.** A coordinator named only the nodes that answered it.
-- **Fix.** Its reply to a client also has the silent coordinators. Such an address counts only while no node of another cluster answers there, so the sender now always asks it.
-- **Cost.** A known address that drops packets delays the sender by 2 s. It needs a new coordinator, which knows up to five others, and the job must have used the advertised address, not an alias.
-- **Test.** `test_the_events_of_a_writer_whose_only_coordinator_is_down_go_to_another`.
+- **A fix was undone.** The reply to a client also had the silent coordinators, whose addresses counted while no node of another cluster answered there. A tester of that fix removed a coordinator, and reused its address in another
+  cluster, which was down. The first cluster then took that one's spool, because a node forgets no coordinator until it restarts. That loss is worse than needing `--force`. A fix must use the registered coordinators only.
+- **Expected failure.** `test_the_events_of_a_writer_whose_only_coordinator_is_down_go_to_another`.

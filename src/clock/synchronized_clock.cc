@@ -68,13 +68,7 @@ SynchronizedClock::SynchronizedClock(Runtime& runtime, RpcServer& server, Metada
           const TimeSourceAddress& sender = request.known_sources.front();
           if (!is_synchronized_ && !sender.is_reference) waiting_peers_.insert(sender.address);
         }
-        GetTimeReply reply = make_time_reply();
-        // A client learns the addresses of the silent coordinators too. A node must not take them for working sources.
-        for (const Address& address : request.cluster ? std::vector<Address>() : sampler_.list_references()) {
-          if (std::ranges::count(reply.known_sources, address, &TimeSourceAddress::address) == 0)
-            reply.known_sources.push_back({address, /*is_reference=*/true});
-        }
-        responder.send_reply(reply);
+        responder.send_reply(make_time_reply());
       });
   server.register_handler<AcceptClockJumpRequest>(
       [this](AcceptClockJumpRequest, const Responder<AcceptClockJumpReply>& responder) { accept_jump(responder); });

@@ -631,6 +631,7 @@ def test_the_events_of_a_writer_that_never_reached_its_cluster_go_to_its_other_a
     assert len(cluster.replay_events(story.path, "--wait=1m")) == 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A coordinator names only the nodes that answer it")
 def test_the_events_of_a_writer_whose_only_coordinator_is_down_go_to_another(start_job, story, spool, tmp_path):
     with run_cluster(tmp_path / "cluster", coordinators=2) as cluster:
         stopped, running = cluster.list_nodes("coordinator")
