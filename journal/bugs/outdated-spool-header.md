@@ -9,15 +9,14 @@
 
 **Cost.** A listing writes each such header once.
 
-## A reboot before any listing
+## A reboot before any listing: open
 
 **Cause.** The disk may hold an event and lack the later write that recorded its request, since the kernel writes them back in any order. A sender that finds no record therefore cannot tell "never sent" from
 "sent, stored and expired". Only a sync before each request separates them.
 
-**Fix.** In a story with a retention, a running writer keeps an ordinary limit, and syncs it before each request. It reads no further events until that request is answered, so an outage also leaves
-fewer events in doubt. A sender of 0.5.0 understands that limit.
+**A fix that was undone.** In a story with a retention, a running writer kept an ordinary limit, and synced it before each request, until it read a supplied timestamp.
 
-**Cost.** Measured with three alternating runs of one writer on a local cluster, with the spool on the shared disk of a machine whose load average was above 100:
+**Its cost.** Measured with three alternating runs of one writer on a local cluster, with the spool on the shared disk of a machine whose load average was above 100:
 
 | | Without a retention | With one |
 |---|---|---|
@@ -25,26 +24,35 @@ fewer events in doubt. A sender of 0.5.0 understands that limit.
 | 200 events/s, median time to the stamp in ms | 0.4, 11, 11 | 12, 14, 14 |
 | Events of 1 KB, thousand a second | 95, 76, 78 | 70, 50, 42 |
 
-While the disk writes a checkpoint, a sync can take seconds, and such a story's events wait for it.
+**Its regression,** found by a tester, lost events without any fault in the cluster. Each 256 KiB of keeper-stamped events waited for a sync, and later supplied timestamps were refused with `OUTSIDE_ACCEPTANCE_WINDOW`:
 
-**Tests.** `KilledWriterTest.OnlyItsSentEventsHaveARetryHorizonAfterAReboot`, and `SpoolFaultTest` with a retention.
+| Sync | Window | Preceding burst | Stored of 50, in three runs | Without the fix, in one run |
+|---|---|---|---|---|
+| 20 ms | 1 s | 20,000 events of 1 KB | 12, 4, 5 | 50 |
+| 5 ms | 300 ms | The same | 42, 40, 50 | 50 |
+| 200 ms | 100 ms | None | 43, 40, 40 | 50 |
+
+**Why it was not repaired.** One sync for all events that were read would shorten a burst, but would not help the last row. A writer cannot know that a supplied timestamp will follow, and while the disk has an ordinary limit,
+that event must wait for a sync, which can take seconds during a checkpoint. If it did not wait, a power loss could leave a header that denies the request, and an expired event would be stored again. Neither variant was built.
+The original bug needs a kill, a reboot and an outage beyond the retention, so it is the lesser one.
+
+**Tests.** `KilledWriterTest.ASuppliedTimestampAfterKeeperStampedEventsWaitsForNoSync` fails with that fix. The open bug's expected failures are `KilledWriterTest.KnownIssueOnlyItsSentEventsHaveARetryHorizonAfterAReboot` and
+`CachedLimitTest.KnownIssueOutlastsARebootThatPrecedesAnyListing`.
 
 ## A copy was sent after its original
 
-**Cause.** A spool that was copied and whose original was sent too has the same bytes as one that was moved. Both were sent, so an event that had expired since was stored again. The fix above would have extended that to
-every copy of a running writer's spool.
+**Cause.** A spool that was copied and whose original was sent too has the same bytes as one that was moved. Both were sent, so an event that had expired since was stored again.
 
 **Fix.** The `*.origin` file records the header's inode and birth time. A copy is sent as before while the story still has the ids of its time. After that, the sender keeps its files and reports `EXPIRED`, and `--force` sends it.
 
 **Cost.** A spool that is moved to another file system, or whose file system has no stable inode numbers, needs `--force` after an outage that outlasts the retention. The story's next writer then overtakes it.
 
-**Tests.** `KilledWriterTest.ACopyThatIsOlderThanTheRetentionNeedsForce` and `test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention`.
+**Tests.** `KilledWriterTest.ACopyThatIsOlderThanTheRetentionNeedsForce` and `test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention`. Since the sync was undone, both list the spool before they copy it:
+a copy with a cached limit counts as sent, so its events are refused. The Python test keeps its former steps as an expected failure.
 
 ## What remains, and why
 
-**Two kinds of writer keep the cached limit,** and so the refusal after a reboot and the two wrong answers below. One supplies timestamps, which a slow sync would delay beyond their window: a loss under plainer conditions than this one.
-The other had its layout before the story got a retention. Covering it would make every spooled writer of every story wait for its disk, although most stories never expire anything.
-The expected failure is `CachedLimitTest.KnownIssueOutlastsARebootThatPrecedesAnyListing`.
+**Every running writer has the cached limit,** and so the refusal after a reboot and the wrong answers below. The refused events are kept in `*.refused.jsonl`.
 
 **An original that is sent after its copy** has the same files, inodes included, as one that was never copied, and the cluster has dropped the ids. No sender can tell them apart.
 

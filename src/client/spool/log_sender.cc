@@ -139,7 +139,6 @@ void LogSender::send_chunk(SpoolChunk chunk) {
       schedule_report();
     };
     const SpooledEvent& event = pending.chunk.events[index];
-    has_supplied_timestamp_ |= event.view.timestamp != kUnstamped;
     writer_->append_valid_event(event.view, event.retry_horizon, kAttemptTimeout, on_result);
   }
 }
@@ -153,10 +152,7 @@ bool LogSender::accept_attempt(Timestamp lowest_stamp, uint64_t end_index) {
   }
   for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->id_horizon > lowest_stamp; ++chunk)
     chunk->id_horizon = lowest_stamp;
-  if (chunks_.empty()) return true;
-  // Only a retention makes the limit matter, and a slow sync would delay a supplied timestamp beyond its window.
-  const bool keeps_limit = has_retention_ && !has_supplied_timestamp_;
-  if (log_.record_attempt({end_offset, chunks_.front().id_horizon}, read_offset_, keeps_limit)) return true;
+  if (chunks_.empty() || log_.record_attempt({end_offset, chunks_.front().id_horizon}, read_offset_)) return true;
   if (std::exchange(is_syncing_, true)) return false;
   sync_pool_.submit_job(log_.create_header_sync(), scope_.bind([this] {
     is_syncing_ = false;
@@ -182,7 +178,6 @@ bool LogSender::accept_story(const StoryLayout& layout) {
   if (requires_story_ && layout.story.id != log_.get_story_id()) skip_log(SkipReason::kOtherStory);
   if (on_skip_ && is_outdated_copy(layout)) skip_log(SkipReason::kOutdatedCopy);
   if (is_skipped_) return false;
-  has_retention_ = layout.retention.has_value();
   log_.save_story_id(layout.story.id, describe_origin(session_));
   return true;
 }

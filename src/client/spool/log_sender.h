@@ -90,8 +90,6 @@ class LogSender {
   bool has_chosen_id_ = false;            // A caller-chosen id was read.
   bool is_writer_aligned_ = false;        // `writer_` routes caller-chosen ids like those of `id_generator_`.
   bool has_result_ = false;               // `writer_` has obtained a final result.
-  bool has_retention_ = false;
-  bool has_supplied_timestamp_ = false;  // An event with one was read.
   bool is_skipped_ = false;
   bool is_report_scheduled_ = false;
   bool is_syncing_ = false;

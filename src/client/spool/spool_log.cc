@@ -577,19 +577,18 @@ std::optional<Timestamp> SpoolLog::find_original_horizon() const {
 }
 
 // An outdated header is safe unless it has a lower limit or a higher horizon, so only those changes need a sync.
-bool SpoolLog::record_attempt(const AttemptedRange& range, uint64_t planned_offset, bool keeps_limit) {
+bool SpoolLog::record_attempt(const AttemptedRange& range, uint64_t planned_offset) {
   const std::lock_guard lock(mutex_);
   const bool raises_cached_limit =
       cache_id_ && header_.attempt_limit == kNoAttemptLimit && range.end_offset > attempted_offset_;
   attempted_offset_ = std::max(attempted_offset_, range.end_offset);
-  const bool restores_limit = keeps_limit && !has_ended_ && header_.attempt_limit == kNoAttemptLimit;
-  const bool exceeds_limit = attempted_offset_ > header_.attempt_limit || restores_limit;
+  const bool exceeds_limit = attempted_offset_ > header_.attempt_limit;
   const bool lowers_horizon = range.id_horizon < header_.id_horizon;
   // The header's sent offset stays below an unsaved refusal, whose event keeps its horizon.
   const bool raises_horizon = !has_unsaved_refusal() && range.id_horizon - kIdHorizonResolution >= header_.id_horizon;
   if (lowers_horizon || raises_horizon) header_.id_horizon = range.id_horizon;
-  const uint64_t running_limit = keeps_limit ? attempted_offset_ : kNoAttemptLimit;
-  if (exceeds_limit) header_.attempt_limit = has_ended_ ? std::max(attempted_offset_, planned_offset) : running_limit;
+  // A running writer removes the limit: a sync for each request would delay supplied timestamps beyond their window.
+  if (exceeds_limit) header_.attempt_limit = has_ended_ ? std::max(attempted_offset_, planned_offset) : kNoAttemptLimit;
   if (exceeds_limit || lowers_horizon) ++header_change_count_;
   if (header_file_ && (exceeds_limit || raises_cached_limit || lowers_horizon || raises_horizon))
     std::ignore = write_header();

@@ -105,8 +105,8 @@ class SpoolLog {
   // Must precede each request, and returns whether that may be sent. Otherwise a power loss could leave a header that
   // denies the attempt, and the caller must first run a job from create_header_sync. That sync also serves the later
   // requests of an ended log through `planned_offset`. A running writer replaces its attempt limit with a cached one,
-  // which spares its later requests the sync, unless it `keeps_limit`.
-  bool record_attempt(const AttemptedRange& range, uint64_t planned_offset = 0, bool keeps_limit = false);
+  // which spares its later requests the sync.
+  bool record_attempt(const AttemptedRange& range, uint64_t planned_offset = 0);
   // Returns a job for any thread that syncs the recorded attempts. It may outlive the log.
   Task create_header_sync() const;
   // Records that no attempt has stored an event above `offset`, or will do so.

@@ -413,7 +413,16 @@ def test_the_events_of_a_job_that_is_killed_early_in_an_outage_outlast_the_reten
         assert client.flush_spool(spool, timeout=60).stored_count == 100
 
 
-def test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention(cluster, start_job, story, spool, tmp_path):
+# Without a listing, it passes only if the job lives long enough to notice the outage.
+CACHED_LIMIT_XFAIL = pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="journal/bugs/outdated-spool-header.md"
+)
+
+
+@pytest.mark.parametrize("is_listed", [True, pytest.param(False, marks=CACHED_LIMIT_XFAIL)])
+def test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention(
+    cluster, start_job, story, spool, tmp_path, is_listed
+):
     body = """
         writer.append("opens the connection").result()
         input("connected\\n")
@@ -428,6 +437,8 @@ def test_a_copy_of_a_killed_jobs_spool_waits_for_force_after_the_retention(clust
     assert job.stdout.readline() == "connected\n"
     cluster.stop_nodes()
     job.communicate("\n")
+    if is_listed:  # The failed flush converts the cached attempt limit, which is invalid in a copy.
+        cluster.run_client_command("spool", "flush", "--directory", spool, "--timeout=1s", expected_status=None)
     copy = shutil.copytree(spool, tmp_path / "copy")
     cluster.run_local_command("start")
     with storylog.connect(cluster.endpoint, timeout=60) as client:
