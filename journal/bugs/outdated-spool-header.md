@@ -32,6 +32,8 @@
 | 5 ms | 300 ms | The same | 42, 40, 50 | 50 |
 | 200 ms | 100 ms | None | 43, 40, 40 | 50 |
 
+The syncs of 200 such stories also filled a client's sync pool, so that a story without a retention stored only 21 and 23 of 50 supplied timestamps. Without the fix it stores all.
+
 **Why it was not repaired.** One sync for all events that were read would shorten a burst, but would not help the last row. A writer cannot know that a supplied timestamp will follow, and while the disk has an ordinary limit,
 that event must wait for a sync, which can take seconds during a checkpoint. If it did not wait, a power loss could leave a header that denies the request, and an expired event would be stored again. Neither variant was built.
 The original bug needs a kill, a reboot and an outage beyond the retention, so it is the lesser one.
