@@ -11,7 +11,7 @@ unchanged, so no seed reaches those. [Reading the assertions](bugs/shard-records
 | 330 | 1 | The snapshots of 623 handoffs' tombstones exceeded the disk | A small disk comes with a short retention of tombstones |
 | 400 | 0 | | |
 
-All changes are to these new seeds and their checker, since each failure was a correct report of a workload that did not fit, or permitted behaviour. The last 400 seeds took 2.9 CPU-seconds on average, and 32 at most.
+All changes are to these seeds and their checker. They replace every 16th ordinary seed, also two of the fixed 40, with a lighter workload. The changes were made because each failure was a correct report of a workload that did not fit, or permitted behaviour. The last 400 seeds took 2.9 CPU-seconds on average, and 32 at most.
 Ten of them limited the growth of an index, and six deferred a handoff's ids. None outgrew a snapshot.
 
 The `LeaseChecker` of all seeds became stricter at the same time. A renewal whose attempts were all answered explains a restart of its lease only while it runs. 0.5.0 allowed no such restart, because it had none.

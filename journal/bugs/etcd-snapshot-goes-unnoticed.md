@@ -24,5 +24,5 @@ The mark after such a reply does not repeat the check, so if the endpoints name 
 **What remains.** All nodes that saw the lost writes have restarted since, their writers are down or crashed within a second, and something else has raised the revision first: another user of etcd, `--bump-revision`,
 or a coordinator that was down during those writes. Saving the watched key in the data directory would narrow that, and was not built. If no surviving node has seen a write, nothing can miss it.
 
-**Tests.** `OutdatedSnapshotTest`, whose first case was an expected failure, and `test_coordinator_refuses_a_snapshot_that_lacks_the_last_second_before_a_crash`.
+**Tests.** `OutdatedSnapshotTest`, whose fourth case is the former expected failure and still fails, and `test_coordinator_refuses_a_snapshot_that_lacks_the_last_second_before_a_crash`.
 The expected failure is `KnownIssueStartingNodeRefusesItAlthoughOtherWritesHaveRaisedTheRevision`.

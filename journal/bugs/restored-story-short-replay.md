@@ -30,7 +30,7 @@ of the backup fail their default replays in the same way.
 
 **Cost.** That also holds, for good, for a story that is really new. Its readers need `skip_lost` or a start. Old clients keep the old default.
 
-**What remains.** A story that is created after the acceptance starts at its creation. The cluster cannot tell such a path from one that was never used, so the only alternative fails the default replay of every future story.
+**What remains.** A story that is created after the acceptance starts at its creation. The cluster cannot tell such a path from one that was never used, so an exact answer is impossible. Failing the default replay for a period, or only in stories that an append creates, would narrow the case at the cost of false errors. Neither was built.
 Every read that overlaps the unknown range is `DATA_LOSS`, so a reader that must notice the loss gives a start, or resumes from its cursor.
 
 **Test.** `test_story_that_is_newer_than_the_backup_has_an_unknown_past` required the short replay, and now requires the error.

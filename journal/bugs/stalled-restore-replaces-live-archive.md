@@ -14,6 +14,6 @@ It deletes only the markers of the first listing, and checks its own before it w
 
 **Cost.** Three listings of `metadata/` per bucket. A replacement beside a node that still writes metadata now usually fails.
 
-**Limit.** An object store has no conditional request. A command that stops between a check of its marker and the next request still sends that request: at most 16 puts or deletions, or the cluster's markers.
+**Limit.** storylog's object stores send no conditional request. S3's `If-Match` would narrow this case, but was not tried. A command that stops between a check of its marker and the next request still sends that request: at most 16 puts or deletions, or the cluster's markers.
 
 **Tests.** `BackupOverlapTest.StalledReplacementLeavesAnArchiveThatIsInUseAgain` and `RestoreComparesTheVersionAtWhichItsCommandBegan`.

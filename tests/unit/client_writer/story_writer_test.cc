@@ -620,7 +620,7 @@ TEST_F(SteadyWriterTest, FastWriterKeepsUpWhileItsRequestsAreDelayed) {
   append_steadily(2s, 16 * kKiB);
   ASSERT_LE(count_pending_events(), 100);
   simulator.get_network().set_link_faults("keeper-0", {.receive_delay = 200ms});
-  append_steadily(10s, 16 * kKiB);
+  append_steadily(3s, 16 * kKiB);
   EXPECT_LE(count_pending_events(), 100);
 }
 

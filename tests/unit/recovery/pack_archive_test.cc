@@ -1,4 +1,5 @@
 // The offline commands on an archive of packs.
+#include <gtest/gtest-spi.h>
 
 #include <numeric>
 
@@ -470,6 +471,16 @@ TEST_F(PackArchiveTest, BackupThatOverlapsAnAcceptedLossLacksTheGivenUpPack) {
     return Result<void>();
   };
   EXPECT_FALSE(make_backup().backup.objects.contains(make_archive_key(packs_[0])));
+}
+
+// See journal/bugs/backup-revives-given-up-pack.md. Both packs have an event with the same id.
+TEST_F(PackArchiveTest, KnownIssueRestoreOmitsAGivenUpPackThatNoLaterPackRecords) {
+  extents_ = {store_pack(story_, 0, 1)};
+  publish_mirror();
+  store_pack(story_, 1, 2);
+  const std::vector<Extent> restored = restore_backup().get_catalog_version(story_.id).record->extents;
+  ASSERT_EQ(restored.size(), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(restored[0].is_lost), "is_lost");
 }
 
 // All events have the same id. The parameter selects a pack within manifests, the mirror's last one, or a newer one.
