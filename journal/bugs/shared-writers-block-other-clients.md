@@ -30,3 +30,6 @@ They shared its writer, with the same effect. A direct append with an operation 
 **Cost.** Up to 32 concurrent appends with ids share no request. Further ones share the last writer, so a late retry among those still delays the others there.
 
 **Test.** `test_late_retry_blocks_no_other_thread_of_a_story_while_the_mergers_are_down`.
+
+**An open regression,** which a tester of the fix for threads found: a direct append with an id that times out is discarded with its writer, which held the choice of a relay. With the leader cut off and a timeout of 0.1 s,
+23 calls failed in a row instead of 2. From 0.5 s on, none did. The fix stays, since the old bug stalled appends with default timeouts.
