@@ -21,6 +21,8 @@ That costs a read of the mirror, one small object for each replacement, and the 
 **Fixed if the backup shows the lead.** Its manifest has both the cluster's time and the clock of `backup create`. If no replaced mirror has the time, `backup restore` now refuses a backup whose cluster time led that clock, or leads its own,
 by over 10 s, and asks for `--resume-after`. It does not adopt the lead itself, because a wrong clock of the backup's machine would move the cluster ahead for good. The cost is that refusal, also where the downtime was long enough.
 `BackupRestoreTest.BackupOfAClusterThatWasAheadNeedsTheTimeThatItReached` shows it.
+A tester of that check found that `--replace` skipped it over the restore of an older backup, whose mirror says nothing about later times. Now only a time after the backup counts, which
+`RestoreOfAnOlderBackupDoesNotShowTheTimeThatANewerOneReached` shows. An unfinished restore of another backup still skips it; that was only read.
 
 **What remains** are the histories of the argument above, in which the backup shows nothing: the lead arose after it, or the machine that made it shared a lead that is smaller than the backup's age,
 or only the machines that run `recover` and the nodes are behind. These options do not cover them:

@@ -23,10 +23,13 @@ Result<bool> record_replaced_time(ObjectStore& archive, ClusterId cluster, Times
   if (!mirror && mirror.error().code == ErrorCode::kUnavailable) return mirror.error();
   if (!mirror || !*mirror) return false;
   MetadataImage image(std::move((*mirror)->values));
-  if (image.get_known_through() > metadata_time) {
-    if (auto recorded = record_reached_time(archive, cluster, image.get_saved_time().time); !recorded)
-      return recorded.error();
+  if (image.get_known_through() <= metadata_time) {
+    const Result<Timestamp> recorded_time = find_replaced_time(archive, cluster);
+    if (!recorded_time) return recorded_time.error();
+    return *recorded_time > metadata_time;
   }
+  if (auto recorded = record_reached_time(archive, cluster, image.get_saved_time().time); !recorded)
+    return recorded.error();
   return !(*mirror)->is_truncated;
 }
 

@@ -11,7 +11,8 @@ namespace storylog {
 Result<void> record_reached_time(ObjectStore& archive, ClusterId cluster, Timestamp time);
 
 // Records the saved time of the archive's mirror. Does nothing if that is missing, damaged, or no newer than the
-// backup's, which has `metadata_time`. Returns false if the mirror is missing or lacks its newest changes.
+// backup's, which has `metadata_time`. Returns false if the mirror is missing or lacks its newest changes, or if the
+// archive has no time after the backup.
 Result<bool> record_replaced_time(ObjectStore& archive, ClusterId cluster, Timestamp metadata_time);
 
 // Returns the highest recorded time, or zero.

@@ -655,6 +655,13 @@ TEST_F(BackupRestoreTest, BackupOfAClusterThatWasAheadNeedsTheTimeThatItReached)
   EXPECT_TRUE(try_restore(backup, {.replaces_archive = true}));
 }
 
+TEST_F(BackupRestoreTest, RestoreOfAnOlderBackupDoesNotShowTheTimeThatANewerOneReached) {
+  ASSERT_TRUE(try_restore(older_));
+  Backup backup = newer_;
+  backup.manifest.created_at = backup.manifest.metadata_time = runtime_.get_wall_time() + 1h;
+  EXPECT_THAT(try_restore(backup, {.replaces_archive = true}), FailsWith(ErrorCode::kInvalidArgument, "this machine"));
+}
+
 TEST_F(BackupTest, MirrorOfARestoredClusterWinsOverAHigherPositionOfTheReplacedOne) {
   const auto make_mirror = [&](const ClusterRecord& cluster, int saved_seconds) {
     image_.put_record(kClusterKey, cluster);

@@ -441,7 +441,8 @@ TEST_F(PackArchiveTest, RestoreDeletesNoPackIfItsBackupIsDeletedMeanwhile) {
     if (method == "read" && !read_keys.insert(key).second) stored_objects_.clear();  // Only the indexes are read twice.
     return Result<void>();
   };
-  EXPECT_THAT(storylog::restore_backup(location_, backup, destination, runtime, {true, true}),
+  EXPECT_THAT(storylog::restore_backup(location_, backup, destination, runtime,
+                                       {.replaces_archive = true, .allows_damage = true, .resume_after = Timestamp()}),
               FailsWith(ErrorCode::kUnavailable, "deleted during the restore"));
   EXPECT_EQ(count_packs(), expected_count);
 }
