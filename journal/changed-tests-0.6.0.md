@@ -189,3 +189,9 @@ These are costs of fixes, but narrow a promise too:
 | `http.md` | A gzip member has at most 256 MiB, an upload ends once 16 MiB have timed out, and a read can get 429 beside slow readers |
 | `python.md`, `configuration.md`, `archive-storage.md` | asyncio exceeds `max_buffered_bytes` by its waiting calls and 16 MiB. A merger takes 3 GiB instead of 2. Archiving lags by 9 minutes after a repeated request |
 | `operations.md`, `runbook.md`, `backups.md`, `outages.md` | A start after four days needs every machine, `accept-loss` every merger and coordinator, a restored cluster's restore a name, and an old copy of a spool `--force` |
+
+**After that reading,** the fast writer's test got its 3 s back, and the given-up pack its expected failure. These later changes have had no second reader:
+
+- The undone sync of each spool request: its reboot test is an expected failure again, and both tests of copies list the spool first.
+- The flush through another coordinator is an expected failure again.
+- `RestoreDeletesNoPackIfItsBackupIsDeletedMeanwhile` passes `resume_after` twice instead of once, because its fixture's clock is behind.

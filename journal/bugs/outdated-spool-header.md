@@ -63,3 +63,6 @@ a rename for each request, which on NFS is a round trip under the lock that `app
 
 **A sender of 0.5.0** that finds a cached limit and gets no reply at all writes nothing, so it leaves the same files as no sender. A new format version would exclude it, but then an epilog of 0.5.0 would send no killed job's events.
 It has no test of its own: its files are those of `OnlyTheAttemptedEventsOfAKilledWriterMayHaveBeenSent`.
+
+**The check of copies has a gap,** which a tester of it found. A flush of the copy that times out writes its own attempt limit and horizon into the header. `find_original_horizon` then sees no event above the limit,
+so a later flush stores an expired event again without `--force`. A fix must keep the original's limit and horizon in the copy. It was not attempted, and has no test.

@@ -14,3 +14,5 @@ A writer whose claim was lost and that nobody has taken therefore still waits fo
 
 **Test.** `ClaimLossTest.LostFencePermitsNoEventAfterTheNextTake` now requires `LEASE_LOST` within 5 s.
 `KnownIssueWriterOfALostClaimIsRefusedAtOnceWithoutALaterTake` expects the remaining wait.
+
+A tester of the fix found that the rest is wider: a writer that was refused while its claim was free never asks again, so it also times out after the next take. That showed in four of five runs. Nothing was stored.
