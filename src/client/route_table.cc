@@ -42,9 +42,15 @@ void RouteTable::update_route(const PartitionRoute& route) {
   if (route.keepers.empty()) return;
   Entry& entry = entries_[route.partition];
   if (entry.route && entry.route->epoch > route.epoch) return;
+  // A restore resets the epoch to zero, after which any route ends the waits.
+  const bool is_repeated = entry.route && entry.route->epoch == route.epoch && route.epoch != Epoch();
   entry.route = route;
+  // Thousands of replies may repeat a route while as many writers wait. Restarting a due timer postpones it.
+  if (is_repeated) return;
   for (auto waiter = entry.waiters.begin(); waiter != entry.waiters.end(); ++waiter) {
-    if (!waiter->known_epoch || *waiter->known_epoch < route.epoch) finish_waiter_after(0ms, entry, waiter);
+    if (waiter->known_epoch && *waiter->known_epoch >= route.epoch) continue;
+    waiter->known_epoch = route.epoch;
+    finish_waiter_after(0ms, entry, waiter);
   }
 }
 

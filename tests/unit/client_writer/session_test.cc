@@ -130,5 +130,28 @@ TEST_F(SessionTest, LeaderCallTimesOutAsUnavailable) {
   EXPECT_EQ(leader_reply.value().error().code, ErrorCode::kUnavailable);
 }
 
+// In a busy event loop, each iteration handles replies that repeat the route, and then runs the due timers.
+TEST_F(SessionTest, RepeatedRouteDoesNotPostponeItsWaiters) {
+  constexpr int kMaxUpdateCount = 100;
+  session.resolve_story({"a/b"}, 1s, store_result(layouts[0]));
+  simulator.run_for(1s);
+  PartitionRoute route = layouts[0].value()->routes.at(0);
+  bool is_done = false;
+  session.wait_for_newer_route(route.partition, route.epoch, 10s, [&] { is_done = true; });
+
+  ++route.epoch.value;
+  int update_count = 0;
+  const std::unique_ptr<Timer> timer = session.get_runtime().create_timer();
+  std::function<void()> repeat_update = [&] {
+    if (is_done || ++update_count == kMaxUpdateCount) return;
+    timer->start(0ms, repeat_update);
+    session.update_route(route);
+  };
+  repeat_update();
+  simulator.run_for(1s);
+  EXPECT_TRUE(is_done);
+  EXPECT_LE(update_count, 2);
+}
+
 }  // namespace
 }  // namespace storylog
