@@ -86,7 +86,8 @@ bool ResponseBudget::has_room(const Chronicle& chronicle, size_t size_bytes) con
 }
 
 void ResponseBudget::schedule_admission() {
-  if (waiting_count_ > 0) admission_timer_->start(0s, [this] { admit_account(); });
+  // Restarting a due timer would postpone it to the next iteration of the event loop.
+  if (waiting_count_ > 0 && !admission_timer_->is_pending()) admission_timer_->start(0s, [this] { admit_account(); });
 }
 
 // Admits one account, since its task may destroy any other. Leaving the queue schedules the next admission.

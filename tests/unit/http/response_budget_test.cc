@@ -20,7 +20,8 @@ class ResponseBudgetTest : public testing::Test {
   }
 
   Simulator simulator_;
-  ResponseBudget budget_{simulator_.start_process("coordinator"), 100};
+  Runtime& runtime_ = simulator_.start_process("coordinator");
+  ResponseBudget budget_{runtime_, 100};
   Account stalled_{budget_, "slow"};
   Account first_{budget_, "slow"};
   Account second_{budget_, "slow"};
@@ -72,6 +73,23 @@ TEST_F(ResponseBudgetTest, DestructionReleasesMemoryAndLeavesTheQueue) {
   }
   simulator_.run_for(1ms);
   EXPECT_THAT(admitted_names_, ElementsAre("first"));
+}
+
+TEST_F(ResponseBudgetTest, ReleaseInEachLoopIterationDoesNotPostponeAnAdmission) {
+  constexpr int kMaxReleaseCount = 20;
+  wait_for_reservation(first_, "first");
+  simulator_.run_for(1ms);
+  int release_count = 0;
+  const std::unique_ptr<Timer> timer = runtime_.create_timer();
+  std::function<void()> release_byte = [&] {
+    if (!admitted_names_.empty() || ++release_count == kMaxReleaseCount) return;
+    timer->start(0ms, release_byte);
+    stalled_.set_unsent_bytes(kMaxReleaseCount - release_count);
+  };
+  release_byte();
+  simulator_.run_for(1ms);
+  EXPECT_THAT(admitted_names_, ElementsAre("first"));
+  EXPECT_LE(release_count, 2);
 }
 
 TEST_F(ResponseBudgetTest, ManyChroniclesStayWithinTheCapacity) {
