@@ -12,11 +12,11 @@ That delays a start by up to 3 s if the node's wall clock is behind and only one
 
 **Fix, for the case that no other machine runs.** Refusing every lead that no wall clock confirms would block a cluster that has restarted from its saved time. But the jumped machine itself has evidence: either the others have outvoted it,
 or over 2 s have passed between two of its rounds. It used to forget the first as soon as only its own three nodes agreed, and never noticed the second. Now it keeps a clock without that **suspected lead**, and reports the difference.
-The readings of a single machine count without it, unless another machine's wall clock confirms them. So the machine saves no jump in etcd, a starting node adopts none, and the machine runs 10% slow until the lead is gone.
+The readings of a single machine count without it, unless another machine's wall clock confirms them. So the machine saves no jump in etcd, and a starting node adopts none.
 
 `clock accept-jump` on a coordinator that had jumped added the jump a second time. It now leaves out the suspected lead.
 
-**Cost.** A new field of `GetTimeReply`, which 0.5.0 ignores and never sets. If all nodes of an isolated machine are paused, that looks like a jump: they slow down until another machine answers, and then step forward.
+**Cost.** A new field of `GetTimeReply`, which 0.5.0 ignores and never sets. If all nodes of an isolated machine are paused, that looks like a jump, which caused [a regression](paused-machine-loses-time.md).
 A node that starts from such a machine, and whose wall clock does not agree, begins behind by up to the pause, but not before its own recorded time.
 
 **What remains.** A machine that is alone cannot notice a jump below 2 s, or a clock that runs fast. Its messages are then those of a cluster that has restarted from a saved time ahead of the wall clocks, whose only running machine must be followed.

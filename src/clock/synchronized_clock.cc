@@ -147,8 +147,9 @@ void SynchronizedClock::load_saved_time() {
 
 // The next round repeats a failed write.
 void SynchronizedClock::save_time() {
-  if (get_time() - saved_time_.get_time() < kSaveInterval || std::exchange(is_saving_time_, true)) return;
-  saved_time_.save_time(get_time(), [this](const Result<void>& /*saved*/) { is_saving_time_ = false; });
+  const Timestamp time = get_confirmed_time();
+  if (time - saved_time_.get_time() < kSaveInterval || std::exchange(is_saving_time_, true)) return;
+  saved_time_.save_time(time, [this](const Result<void>& /*saved*/) { is_saving_time_ = false; });
 }
 
 // Once synchronized, only coordinators keep listing the nodes. The others learn of new sources from time messages.
@@ -198,6 +199,9 @@ void SynchronizedClock::offer_registered_nodes(const KeyListing& listing) {
 void SynchronizedClock::check_for_jump(MonotonicTime now) {
   const MonotonicTime previous_time = std::exchange(last_check_time_, now);
   if (!is_synchronized_ || now - previous_time < kMinSuspectedJump) return;
+  // In a cluster of one machine, no other clock could ever confirm the lead. Only coordinators keep the list current.
+  const auto is_own_machine = [this](const auto& entry) { return entry.second == get_machine_name(self_); };
+  if (is_reference() && std::ranges::all_of(registered_machines_, is_own_machine)) return;
   const Timestamp fallback_time = fallback_clock_.value_or(clock_).get_time(previous_time);
   fallback_clock_.emplace().set_time(now, fallback_time);
 }
@@ -394,19 +398,24 @@ void SynchronizedClock::adjust_clock(MonotonicTime now) {
   const bool needs_other_machine =
       has_other_reading && fallback_clock_ && select_machine_readings(readings).size() == 1;
   if (needs_other_machine || std::ranges::any_of(readings, is_far_off)) sampler_.replace_random_peer();
+  const std::vector<ClockReading> unlimited_readings = readings;
   if (has_other_reading) readings = limit_unconfirmed_leads(readings, readings.back(), options_);
   if (const Duration lead = compute_majority_lead(readings); lead > kMinStep) {
     if (readings.size() >= kMinVoterCount) step_forward(now, lead);
     return;
   }
-  const ClockTarget target = select_target(readings);
+  ClockTarget target = select_target(readings);
+  const Duration suspected_lead = target.offset < -options_.max_offset ? -target.offset : Duration::zero();
+  if (has_other_reading) set_suspected_lead(now, suspected_lead);
+  // The lead may be a pause, and time lost by slowing is regained only at kMaxWallCorrection per round. So the lead
+  // stays suspected, but uncorrected, until another machine answers.
+  if (needs_other_machine && suspected_lead > Duration::zero()) target = select_target(unlimited_readings);
   const bool is_ahead = target.offset < -options_.max_offset;
   if (is_ahead) {
     STORYLOG_LOG(kWarning,
                  "the cluster clock is {} ahead of other nodes; slowing it, but a restart corrects it at once",
                  -target.offset);
   }
-  if (has_other_reading) set_suspected_lead(now, is_ahead ? -target.offset : Duration::zero());
   if (readings.size() >= kMinVoterCount) {
     confirmed_through_ = get_time() - compute_suspected_lead(now) + kConfirmationDuration;
     if (!is_ahead && (is_reference() || std::ranges::none_of(readings, &ClockReading::is_reference))) save_time();

@@ -722,6 +722,73 @@ TEST_F(SharedMachineTest, StartingMachineAdoptsASuspectedLeadThatItsWallClockCon
   EXPECT_LT(measure_error_ms(1h), 1000);
 }
 
+// The parameter is the pause in seconds.
+struct LonePauseTest : SharedMachineTest, testing::WithParamInterface<int> {
+  // Every clock advances by `pause_duration` without a round in between.
+  void pause_running_machine() {
+    run_at_rate(0, static_cast<double>(pause_duration / 1us), 1us);
+    step_wall_clocks(1, pause_duration);
+    step_wall_clocks(2, pause_duration);
+  }
+
+  Duration pause_duration = std::chrono::seconds(GetParam());
+};
+
+INSTANTIATE_TEST_SUITE_P(Seconds, LonePauseTest, testing::Values(3, 60));
+
+TEST_P(LonePauseTest, LosesNoTimeWhileTheOtherMachinesAreStopped) {
+  stop_machine(1);
+  stop_machine(2);
+  pause_running_machine();
+  simulator.run_for(15min);
+  EXPECT_LT(measure_error_ms(pause_duration), 10);
+  EXPECT_GT(get_saved_lead(), -1min);
+  start_nodes(list_nodes({1, 2}));
+  EXPECT_LT(measure_error_ms(pause_duration), 10);
+}
+
+TEST_P(LonePauseTest, LosesNoTimeIfANodeRestartsBeforeTheOtherMachines) {
+  stop_machine(1);
+  stop_machine(2);
+  pause_running_machine();
+  simulator.run_for(5s);
+  stop_node("coordinator-0");
+  start_nodes({"coordinator-0"});
+  simulator.run_for(1min);
+  start_nodes(list_nodes({1, 2}));
+  simulator.run_for(5s);
+  EXPECT_LT(measure_error_ms(pause_duration), 251);
+}
+
+TEST_P(LonePauseTest, IsNotSuspectedIfNoOtherMachineIsRegistered) {
+  stop_machine(1);
+  stop_machine(2);
+  for (const std::string& name : list_nodes({1, 2}))
+    ASSERT_TRUE(simulator.get_metadata().commit_transaction({.writes = {{make_node_key(name)}}}));
+  simulator.run_for(1min);
+  pause_running_machine();
+  simulator.run_for(1min);
+  for (const std::string& name : list_nodes({0})) {
+    stop_node(name);
+    start_nodes({name});
+  }
+  EXPECT_LT(measure_error_ms(pause_duration), 10);
+}
+
+// See journal/bugs/paused-machine-loses-time.md.
+TEST_P(LonePauseTest, KnownIssueLosesNoTimeIfEveryNodeRestartsInTurn) {
+  stop_machine(1);
+  stop_machine(2);
+  pause_running_machine();
+  simulator.run_for(5s);
+  for (const std::string& name : list_nodes({0})) {
+    stop_node(name);
+    start_nodes({name});
+  }
+  start_nodes(list_nodes({1, 2}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_error_ms(pause_duration), 1000), "measure_error_ms");
+}
+
 // See journal/bugs/starting-node-adopts-jumped-clock.md.
 TEST_F(SharedMachineTest, KnownIssueStartingMachineIgnoresTheFastClockOfTheOnlyRunningOne) {
   stop_machine(1);
