@@ -120,8 +120,9 @@ void DetachedProcess::send_signal(int signal_number) const {
 
 void DetachedProcess::request_stop() const {
   if (!find_pid()) return;
-  // The marker matters only until the process exits, so it needs no fsync. A full disk must not prevent the stop.
-  std::ofstream(get_stop_marker_path()) << read_first_line(pid_path_) << '\n';
+  // A full disk must not prevent the stop.
+  LinuxFileSystem file_system;
+  std::ignore = write_file_atomically(file_system, get_stop_marker_path(), read_first_line(pid_path_) + '\n');
   send_signal(SIGTERM);
   send_signal(SIGCONT);
 }
