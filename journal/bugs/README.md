@@ -534,6 +534,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [ordered-writer-holds-timestamps](ordered-writer-holds-timestamps.md): An ordered writer held supplied timestamps until their window had passed
 - [otlp-drops-records](otlp-drops-records.md): OTLP dropped records with status 200
 - [otlp-uid-with-surrogate](otlp-uid-with-surrogate.md): Two OTLP uids with unpaired surrogates became equal
+- [paused-machine-loses-time](paused-machine-loses-time.md): A pause of the only running machine sets the cluster time behind
 - [payload-conversions](payload-conversions.md): Python payloads lost values or units
 - [piped-lines-out-of-order](piped-lines-out-of-order.md): A pipe stored later lines while earlier ones were missing
 - [plan-overload](plan-overload.md): Retries kept a slow merger overloaded with plans
@@ -542,6 +543,7 @@ Copies that the catalog did not list, and shared queues for slow storage.
 - [readmitted-disk-counts-as-removed](readmitted-disk-counts-as-removed.md): A readmitted disk still counted as removed
 - [relay-probe-times-out](relay-probe-times-out.md): A new writer with long round trips found its relay late
 - [removal-waits-for-backlog](removal-waits-for-backlog.md): A follower's removal stopped appends until the other follower had its whole backlog
+- [repeated-route-starves-client](repeated-route-starves-client.md): A busy client did not recover from an outage of the keepers
 - [repeated-upload-reorders-run](repeated-upload-reorders-run.md): A repeated HTTP upload stored a run's later lines first
 - [replace-fails-on-unreadable-metadata](replace-fails-on-unreadable-metadata.md): One unreadable metadata object fails `backup restore --replace`
 - [replay-ignores-timeout](replay-ignores-timeout.md): A replay with an explicit end failed after 2 s of silence, whatever its timeout

@@ -9,3 +9,6 @@
 | A merger logged "the peer requires TLS" | A released cluster first contacts its stored ports, where another test's cluster listened | No test uses those ports |
 
 A [fourth failure](last-attempt-hides-cause.md) was a bug of the client. `.ci/run` now repeats the failures at the end of its output.
+
+**Open.** `test_client_error_names_failed_resolution[silent_server-200ms]` failed once, at a load of 200 on 32 cores. The error said "no reply" instead of naming the lookup. By reading, the call's deadline came before its attempt's own timeout,
+which has that cause. A fix needs the RPC client to describe a pending connection.
