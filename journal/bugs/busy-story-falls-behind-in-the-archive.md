@@ -39,5 +39,18 @@ the recorders and some 40 agents share one. MinIO then got 15% of a core. So lat
 | 12003 | Fixed | MinIO | **Failed:** the recorders' appends slowed over 30 s and nearly stopped for 120 s, while the agents' calls succeeded. Not traced |
 | 12003 | Fixed | MinIO, recorders | **Not passed:** after the power loss of all nodes, a recorder's counts stood still for about 100 s, until the run was stopped after 800 s. Not traced |
 
-Both stalls of 12003 followed a restart of all keepers under overload, so they may be a hang of the client and not only a lack of CPU time.
-No seed has passed in an unchanged environment yet, and the old code was not run with separate sessions.
+Both stalls of 12003 followed a restart of all keepers under overload. A shorter scenario with such a restart showed a [livelock of the client](repeated-route-starves-client.md), which is probably their cause.
+The old code was not run with separate sessions.
+
+Each seed then ran once with the unchanged campaign and no `setsid`, on all 32 cores, while other work kept the load average between 80 and 260. At last, 12003 ran on four cores again.
+
+| Seed | Cores | Code | Result |
+|---|---|---|---|
+| 12003 | 32 | 686bd7c8 | Passed: 1,899,370 events stored |
+| 12009 | 32 | 686bd7c8 | Passed: 1,381,872 stored |
+| 9101 | 32 | With the livelock's fix | Passed: 861,216 stored |
+| 9104 | 32 | With the livelock's fix | Passed: 707,120 stored |
+| 12003 | 4 | With the livelock's fix | **Failed** after its first fault: the mergers' checks of the archive timed out for 120 s, and `archived_through` was 140 s behind |
+
+The last round never reached a restart of all keepers, so it does not test the livelock's fix. Both recorders got acknowledgements throughout, although their client threads ran for 1 to 4% of the time and were runnable
+for most of the rest. MinIO shares their session, so it was probably starved as in the earlier rounds, but its CPU time was not measured. **Seed 12003 has not passed on four cores.**
