@@ -111,5 +111,5 @@ def run_cluster(directory, settings=None, cluster_class=LocalCluster, **node_cou
             yield cluster
         finally:
             cluster.stop_nodes()
-            for data_directory in directory.glob("*-[0-9]*"):
+            for data_directory in filter(Path.is_dir, directory.glob("*-[0-9]*")):
                 shutil.rmtree(data_directory)
