@@ -6,6 +6,7 @@ import os
 import shutil
 import signal
 import socket
+from pathlib import Path
 
 from support.cli import run_storylog
 from support.waiting import wait_until
